@@ -13,7 +13,7 @@ use crate::publish::audience::{Audience, Layout};
 use crate::publish::burst::{Burst, Departure, Payload};
 use crate::publish::calendar::{Calendar, Load, SLOT_NS, WireCosts, slot_at_or_after, slot_start};
 use crate::publish::filling::Filling;
-use crate::relay::deal::{Deal, Dealer, Dealt};
+use crate::relay::deal::{Deal, Dealer, Dealt, LONGEST_LEAD};
 use crate::relay::groups::Groups;
 use crate::wire::BodyKey;
 use crate::wire::batch::Batch;
@@ -23,6 +23,10 @@ const MARGIN: Duration = Duration::from_micros(500);
 const BOOKING_PER_PEER: Duration = Duration::from_nanos(140);
 const BOOKING_PER_RELAY: Duration = Duration::from_nanos(250);
 const BOOKING_PER_LONE_SHARD: Duration = Duration::from_nanos(40);
+/// So much of a shard's longest lead is left for the instant to move by, once the shard is booked.
+const ROOM_TO_MOVE: Duration = Duration::from_millis(2);
+/// A body whose instant has moved by more is booked afresh, up to this often.
+const REBOOKINGS: usize = 4;
 /// With more slots than this for each departure, a burst is sorted by comparing.
 const SLOTS_WORTH_COUNTING: usize = 2;
 
@@ -87,16 +91,20 @@ pub struct Booked {
     pub(crate) is_empty: bool,
 }
 
+/// One way to fit a burst into the calendar.
+struct Fit {
+    calendar: Calendar,
+    shards: Vec<Departure>,
+    instant: Instant,
+}
+
 impl<S: Suite> Booking<S> {
     pub fn run(mut self) -> (Burst<S>, Booked) {
         self.booked.calendar.forget_before(slot_at_or_after(self.booked.began));
         self.booked.laid_out =
             self.booked.laid_out.max(self.booked.began) + (margin(&self.audience) - MARGIN);
-        if let Some(body) = self.body.take() {
-            self.book_body(&body);
-        }
         match self.timed.leaving.clone() {
-            Leaving::InWaves(layout) => self.book_timed(&layout),
+            Leaving::InWaves(layout) => self.book_in_waves(&layout),
             Leaving::AtOnce { lead } => self.book_at_once(lead),
         }
         let Self { mut burst, booked, .. } = self;
@@ -105,8 +113,65 @@ impl<S: Suite> Booking<S> {
         (burst, Booked { instant, is_empty, ..booked })
     }
 
-    fn book_body(&mut self, body: &Body) {
-        let Body { batch, key, groups, with_spares, with_insured, with_extra_shard, is_busy } = body;
+    fn book_in_waves(&mut self, layout: &Layout) {
+        let body = self.body.take();
+        let shards = body.as_ref().map_or(Vec::new(), |body| self.deal(body));
+        let calendar = std::mem::take(&mut self.booked.calendar);
+        let fit = |calendar, instant| {
+            self.fit(calendar, instant, layout, &shards, body.as_ref().is_some_and(|it| it.is_busy))
+        };
+        let shows_size = |fit: &Fit| {
+            fit.shards.iter().any(|it| it.at + self.audience.delay(it.peer) + LONGEST_LEAD < fit.instant)
+        };
+        let before = body.is_some().then(|| calendar.clone());
+        let mut chosen = fit(calendar, self.burst.instant);
+        if let Some(before) = before.filter(|_| shows_size(&chosen)) {
+            // On a link that is too slow for one body to leave in that time, no later instant would help.
+            let mut instant = chosen.instant;
+            let later = (0..REBOOKINGS).find_map(|_| {
+                let fit = fit(before.clone(), instant);
+                instant = fit.instant;
+                Some(fit).filter(|it| !shows_size(it))
+            });
+            chosen = later.unwrap_or(chosen);
+        }
+        self.burst.wrappings.wait_for_relays(&chosen.shards, &self.audience);
+        (self.booked.calendar, self.burst.departures, self.burst.instant) =
+            (chosen.calendar, chosen.shards, chosen.instant);
+        self.add_timed(layout);
+    }
+
+    /// Books the burst for `instant`, or as soon after as there is room. The `shards` are at their ideal times.
+    fn fit(
+        &self,
+        mut calendar: Calendar,
+        instant: Instant,
+        layout: &Layout,
+        shards: &[Departure],
+        is_busy: bool,
+    ) -> Fit {
+        let Self { burst, audience, costs, booked, timed, .. } = self;
+        let (soonest, later) = (slot_at_or_after(booked.laid_out + MARGIN), instant - burst.instant);
+        let mut filling = Filling::new(&mut calendar, soonest, booked.body_load, is_busy);
+        let book = |shard: &Departure| {
+            let earliest = instant - audience.delay(shard.peer) - (LONGEST_LEAD - ROOM_TO_MOVE);
+            let slots = (slot_at_or_after(earliest), slot_at_or_after(shard.at + later));
+            Departure {
+                at: slot_start(filling.book(slots, costs.load(burst.datagram_bytes(shard)))),
+                ..*shard
+            }
+        };
+        let shards = shards.iter().map(book).collect();
+        let wanted = slot_at_or_after(instant) + filling.moved + layout.tail;
+        let waves: Vec<_> =
+            layout.waves.iter().map(|&(before, size)| (before, timed.load.times(size))).collect();
+        let last = calendar.book_waves(wanted.max(soonest + waves.first().map_or(0, |wave| wave.0)), &waves);
+        Fit { calendar, shards, instant: slot_start(last - layout.tail) }
+    }
+
+    /// Returns the shards at their ideal times.
+    fn deal(&mut self, body: &Body) -> Vec<Departure> {
+        let Body { batch, key, groups, with_spares, with_insured, with_extra_shard, .. } = body;
         let Self { burst, audience, costs, rng, booked, .. } = self;
         let deal = Deal {
             groups: groups.as_deref(),
@@ -117,23 +182,13 @@ impl<S: Suite> Booking<S> {
             with_insured: *with_insured,
             with_extra_shard: *with_extra_shard,
         };
-        let Dealt { mut departures, to_relays } = booked.dealer.deal(deal, rng, burst);
-        let load = |payload| costs.load(burst.payload_bytes(payload));
-        let loads: Vec<_> = (0..burst.payloads.len() as u16).map(load).collect();
+        let Dealt { departures, to_relays } = booked.dealer.deal(deal, rng, burst);
         // The more there is to lay out, the later the first of it can leave.
         booked.laid_out += BOOKING_PER_RELAY * to_relays as u32
             + BOOKING_PER_LONE_SHARD * (departures.len() - to_relays) as u32;
-
-        let soonest = slot_at_or_after(booked.laid_out + MARGIN);
-        let load = |departure: &Departure| loads[usize::from(departure.payload)];
+        let load = |departure| costs.load(burst.datagram_bytes(departure));
         booked.body_load = departures.iter().map(load).fold(Load::default(), Load::plus);
-        let mut filling = Filling::new(&mut booked.calendar, soonest, booked.body_load, *is_busy);
-        for departure in &mut departures {
-            departure.at = slot_start(filling.book(slot_at_or_after(departure.at), load(departure)));
-        }
-        burst.wrappings.wait_for_relays(&departures, audience);
-        burst.departures = departures;
-        burst.instant += Duration::from_nanos(filling.moved * SLOT_NS);
+        departures
     }
 
     fn book_at_once(&mut self, lead: Duration) {
@@ -155,7 +210,8 @@ impl<S: Suite> Booking<S> {
         burst.instant += Duration::from_nanos(moved_ns);
     }
 
-    fn book_timed(&mut self, layout: &Layout) {
+    /// Adds the copies that are due at the instant, for which the calendar has its waves already.
+    fn add_timed(&mut self, layout: &Layout) {
         let Self { burst, audience, rng, booked, timed: Timed { payloads, load, repeats, .. }, .. } = self;
         let (first_payload, datagrams, repeats) = (burst.payloads.len(), payloads.len(), *repeats);
         burst.payloads.append(payloads);
@@ -169,12 +225,7 @@ impl<S: Suite> Booking<S> {
             rest.split_off_mut(..crowd.len()).expect("there is one time for each peer").shuffle(rng);
         }
 
-        let waves: Vec<_> = layout.waves.iter().map(|&(before, size)| (before, load.times(size))).collect();
-        let soonest = slot_at_or_after(booked.laid_out + MARGIN) + waves.first().map_or(0, |wave| wave.0);
-        let last =
-            booked.calendar.book_waves(soonest.max(slot_at_or_after(burst.instant) + layout.tail), &waves);
-
-        burst.instant = slot_start(last - layout.tail);
+        let last = slot_at_or_after(burst.instant) + layout.tail;
         burst.departures.reserve_exact(peers.len() * datagrams * repeats as usize);
         let (first_departure, mut rest) = (burst.departures.len(), &peers[..]);
         for &(before, size) in &layout.waves {

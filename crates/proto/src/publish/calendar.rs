@@ -86,7 +86,7 @@ pub(crate) fn slots(span: Duration) -> u64 {
     (span.as_nanos() as u64).div_ceil(SLOT_NS)
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Calendar {
     first_slot: u64,
     loads: VecDeque<Load>,

@@ -1,13 +1,13 @@
 //! Finds room on the calendar for the shards of one body.
 //!
-//! A sealed shard is of no use before its key, so it may leave early, but it must not leave late. The farthest
+//! A sealed shard is of no use before its key, so it may leave a little early, but it must not leave late. The farthest
 //! peers have no time to spare, and the wire that a nearer peer's shard takes early is wire that they get later.
 
 use std::ops::Range;
 use std::time::Duration;
 
 use crate::publish::calendar::{Calendar, Load, slots};
-use crate::relay::deal::{MOST_EARLY, SLACK};
+use crate::relay::deal::SLACK;
 
 /// A busy publisher's body that takes longer than this on the wire is likely to be one of a burst.
 const HEAVY: Duration = Duration::from_millis(3);
@@ -44,10 +44,11 @@ impl<'a> Filling<'a> {
         }
     }
 
-    /// Books a shard that is due in the slot `due`, which must not fall from one call to the next.
-    pub fn book(&mut self, due: u64, load: Load) -> u64 {
+    /// Books a shard that is due in the slot `due`, which must not fall from one call to the next. It leaves no
+    /// sooner than `earliest`. Both move with the instant.
+    pub fn book(&mut self, (earliest, due): (u64, u64), load: Load) -> u64 {
         let due = due + self.moved;
-        let in_time = due.saturating_sub(slots(MOST_EARLY)).max(self.soonest)..due + 1;
+        let in_time = (earliest + self.moved).max(self.soonest)..due + 1;
         let slot = self.at_once(&in_time, load).or_else(|| self.last_in_time(&in_time, load));
         let slot = slot.unwrap_or_else(|| self.first_late(due, load));
         self.calendar.add_body(slot, load);
@@ -90,11 +91,15 @@ mod tests {
 
     /// One fills a slot.
     const SHARD: Load = Load { cpu_ns: 100, link_ns: 10_000 };
+    const EARLY: u64 = 1000;
 
     /// The slots of shards that are due at these times, and how far they move their instant.
     fn book(calendar: &mut Calendar, due: &[u64], is_busy: bool) -> (Vec<u64>, u64) {
         let mut filling = Filling::new(calendar, 100, SHARD.times(1000), is_busy);
-        (due.iter().map(|&due| filling.book(due, SHARD)).collect(), filling.moved)
+        (
+            due.iter().map(|&due| filling.book((due.saturating_sub(EARLY), due), SHARD)).collect(),
+            filling.moved,
+        )
     }
 
     #[test]
@@ -114,7 +119,7 @@ mod tests {
 
     #[test]
     fn only_a_busy_publisher_sends_at_once_and_never_too_early() {
-        let near = 200 + slots(UNCLAIMED) + slots(MOST_EARLY);
+        let near = 200 + slots(UNCLAIMED) + EARLY;
         let slots = |is_busy| book(&mut Calendar::default(), &[1000, 1000, near], is_busy).0;
         assert_eq!([true, false].map(slots), [[100, 101, near], [1000, 999, near]]);
     }

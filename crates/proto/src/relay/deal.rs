@@ -25,8 +25,9 @@ pub(crate) const GUEST_LEAD: Duration = Duration::from_micros(2200);
 pub(crate) const LONER_LEAD: Duration = Duration::from_micros(400);
 /// How much of its lead a shard may spend waiting for room on the wire.
 pub(crate) const SLACK: Duration = Duration::from_micros(800);
-/// How much sooner than its lead asks a shard may leave, on a crowded wire. It shows its batch's size that early.
-pub(crate) const MOST_EARLY: Duration = Duration::from_millis(40);
+/// A shard shows its batch's size, so even on a crowded wire it arrives no sooner than this before the instant. The rest
+/// of 10 ms is for a credit that is a little high.
+pub(crate) const LONGEST_LEAD: Duration = Duration::from_micros(9500);
 /// A body of this many shards goes with one more to a peer that has no relays. Such bodies come hundreds to the
 /// second, and one lost shard holds all the later ones up until it has been repaired.
 const MANY_SHARDS: usize = 24;

@@ -10,7 +10,6 @@ use evencast_types::{Instant, NodeId};
 use rustc_hash::FxHashMap;
 
 use crate::context::Context;
-use crate::relay::deal::MOST_EARLY;
 use crate::wire::{Frame, MAX_GROUP, Shard, Watch};
 
 /// How long a relay honours one request for spares.
@@ -21,7 +20,7 @@ const SPARE_LIFE: Duration = Duration::from_millis(15);
 const MOST_HELD: usize = 8;
 
 /// Longer than any honest publisher has a spare wait, so that few can be waiting.
-const LONGEST_WAIT: Duration = MOST_EARLY.saturating_add(Duration::from_millis(6));
+const LONGEST_WAIT: Duration = Duration::from_millis(46);
 
 /// A spare that goes to the whole group, if the group proves to be short of its body.
 pub(crate) struct Reserve {

@@ -132,3 +132,30 @@ fn relays_add_no_delay_where_the_farthest_peers_have_none() {
     assert!((1..=32).all(|node| net.lags(node)[1] < TIGHT));
     assert!(net.nodes[1].reads[1].0 - submitted < net.delay(0, 32) + ms(2));
 }
+
+#[test]
+fn no_shard_shows_a_batchs_size_over_ten_milliseconds_ahead_though_the_link_is_full() {
+    /// Checks each of the publisher's bursts, given the way to each node.
+    struct Check(Vec<Duration>);
+
+    impl Conduct<Production> for Check {
+        fn filter(&mut self, _: Now, output: Output<Production>, out: &mut Vec<Output<Production>>) {
+            if let Output::Burst(burst) = &output {
+                let first = burst.departures.iter().map(|it| it.at + self.0[it.peer.index()]).min().unwrap();
+                assert!(burst.instant - first <= ms(10), "{:?}", burst.instant - first);
+            }
+            out.push(output);
+        }
+    }
+
+    let mut net = Net::new(51, 7);
+    net.places_us = (0..51).map(|node| [0, 20_000, 100_000][usize::div_ceil(node, 40)]).collect();
+    (net.route, net.link_mbit_s) = (RoutePolicy::Relayed, 300);
+    let mut net = net.started();
+    let ways = (0..51).map(|node| net.delay(0, node)).collect();
+    net.core(0).set_conduct(Box::new(Check(ways)));
+    let orders = net.publish(0, 40, 4096, ms(1));
+    net.run(ms(500));
+    net.assert_everyone_has(0, &orders);
+    assert!(net.core(0).counters().batches_moved > 0, "the link was full");
+}
