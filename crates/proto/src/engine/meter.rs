@@ -38,6 +38,9 @@ impl<S: Suite, L: Store> Core<S, L> {
                 return self.context.counters.dropped_unasked += 1;
             }
             self.turns.is_stirred |= !is_of_the_flow(&frame);
+            if !frames.is_empty() && self.has_carried(from, &frame) {
+                continue;
+            }
             let Cost { account, work } = cost::of_frame(&frame);
             if work > free && !self.allows(arrived.mono, from, account) {
                 self.context.counters.dropped_over_rate += 1;
@@ -52,6 +55,15 @@ impl<S: Suite, L: Store> Core<S, L> {
             let work = work + cost::SEND * sent as u32;
             self.charge(arrived.mono, from, Cost { account, work: work.saturating_sub(free) });
             free = free.saturating_sub(work);
+        }
+    }
+
+    /// A timed frame that another follows is the sender's batch before, which only a peer that lost it needs.
+    fn has_carried(&self, from: NodeId, frame: &Frame<'_>) -> bool {
+        match frame {
+            Frame::Copy { piece } => self.streams.has(from, piece.end),
+            Frame::Key { key, .. } => self.streams.has(from, key.end),
+            _ => false,
         }
     }
 

@@ -35,7 +35,7 @@ pub(crate) struct Audience {
     delay_by_id_ns: Vec<u32>,
     /// The most that a copy leaves sooner than its credit asks, which holds the others back by as much.
     pub widest_margin: Duration,
-    /// The last two asked for, which are a copy's and a key's.
+    /// The last three that were made, such as a key's, a copy's and that of a copy that carries another.
     layouts: Vec<Arc<Layout>>,
 }
 
@@ -129,7 +129,7 @@ impl Audience {
         let place =
             self.layouts.iter().position(|layout| layout.load.span_ns() == load.span_ns()).unwrap_or_else(
                 || {
-                    self.layouts.truncate(1);
+                    self.layouts.truncate(2);
                     self.layouts.insert(0, Arc::new(self.lay_out(load)));
                     0
                 },

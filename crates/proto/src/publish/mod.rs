@@ -5,6 +5,7 @@ pub(crate) mod audience;
 pub(crate) mod booking;
 pub(crate) mod burst;
 pub(crate) mod calendar;
+mod carry;
 mod earlier_ids;
 pub(crate) mod filling;
 pub(crate) mod hold;
