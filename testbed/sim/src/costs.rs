@@ -29,6 +29,9 @@ pub struct Costs {
     pub receive_ns: u32,
     /// Sending a probe or an untimed datagram.
     pub untimed_ns: u32,
+    /// Relaying a shard: what the core's thread pays once, and the courier for each datagram.
+    pub fanout_ns: u32,
+    pub forward_ns: u32,
     /// Checking a batch, logging it and writing it to a subscriber.
     pub check_batch_ns: u32,
     /// How many times quicker that is while datagrams wait, and other threads help.
@@ -71,6 +74,8 @@ impl Costs {
             hello_ns: 130_000,
             receive_ns: 9000,
             untimed_ns: 1550,
+            fanout_ns: 20_000,
+            forward_ns: 4500,
             check_batch_ns: 15_000,
             helped_speed: if threads > 1 { 2 } else { 1 },
             plan_copy_ns: 140,

@@ -62,6 +62,8 @@ pub(crate) struct Sender<S: Suite> {
     /// A thread that a stall caught in a wave, the wave's time, and how many more it has in hand.
     caught: Option<(usize, u64, u32)>,
     link: Wire,
+    /// When the thread that sends relayed shards is free.
+    pub courier_ns: u64,
 }
 
 impl<S: Suite> Sender<S> {
@@ -77,6 +79,7 @@ impl<S: Suite> Sender<S> {
             crew: 1,
             caught: None,
             link: Wire::default(),
+            courier_ns: 0,
         }
     }
 

@@ -7,7 +7,7 @@ use evencast_netmodel::{HostId, mix};
 use evencast_proto::batch::Batch;
 use evencast_proto::crypto::Suite;
 use evencast_proto::wire::{Frame, Lane, MAX_DATAGRAM_BYTES};
-use evencast_proto::{Burst, BurstId, Departure, postpone};
+use evencast_proto::{Burst, BurstId, Departure, Fanout, postpone};
 use evencast_types::Instant;
 
 use crate::archive::BatchId;
@@ -47,6 +47,31 @@ impl<S: Suite> Sender<S> {
             // The sealed bytes are left out of the key, so that the cipher does not change the run.
             let key = mix(step.key(left_ns, &[]), datagram.len() as u64);
             step.send_datagram(&mut machine.origin, left_ns, peer, to, datagram, key);
+        }
+    }
+
+    /// The core's thread numbers its datagrams and wakes the courier, which seals and sends them.
+    pub fn send_fanout(&mut self, machine: &mut Machine, fanout: &Fanout<S>, step: &mut Step<S>) {
+        let (world, costs) = (step.world, &step.world.costs);
+        machine.work(costs.fanout_ns);
+        self.courier_ns = self.courier_ns.max(machine.core_ns() + u64::from(costs.wake_ns));
+        for (place, peer) in fanout.peers().enumerate() {
+            let mut datagram = [0; MAX_DATAGRAM_BYTES];
+            let (to, length) = fanout.seal(place, &mut datagram);
+            machine.count_sent(length + HEADER_BYTES);
+            self.courier_ns += u64::from(costs.forward_ns) * u64::from(machine.slowdown);
+            if let Some(queued_ns) = self.send_untimed(world, machine.now_ns, length) {
+                let left_ns = self.courier_ns.max(machine.now_ns + queued_ns);
+                let key = mix(step.key(left_ns, &[]), length as u64);
+                step.send_datagram(
+                    &mut machine.origin,
+                    left_ns,
+                    Some(peer.into()),
+                    to,
+                    &datagram[..length],
+                    key,
+                );
+            }
         }
     }
 

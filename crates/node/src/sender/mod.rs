@@ -7,6 +7,7 @@ mod copies;
 mod crew;
 mod drain;
 mod flight;
+mod forwarder;
 mod outlet;
 mod tally;
 #[cfg(test)]
@@ -26,6 +27,7 @@ use evencast_sys::host::{LinkSocket, clock};
 use copies::Copies;
 use crew::{Crew, Rota};
 use flight::Flight;
+pub use forwarder::Forwarder;
 use outlet::Outlet;
 pub use outlet::{LinkTable, Queue, Wire};
 pub use tally::{LATENESS_BOUNDS_US, Lateness, SenderCounters};

@@ -9,6 +9,7 @@ use evencast_proto::{Departure, MAX_DATAGRAM_BYTES};
 use evencast_sys::host::{
     LinkSocket, NextHop, PACKET_HEADER_BYTES, RawSocket, UdpSocket, Uplink, XdpSocket, packet_header, queues,
 };
+use evencast_types::NodeId;
 
 use super::copies::{Copies, Datagram};
 
@@ -118,24 +119,32 @@ impl Outlet {
     }
 
     pub fn seal(&mut self, copies: &impl Copies, departures: &[Departure]) {
-        let links = self.wire.links.load();
         for departure in departures {
-            let (to, length) = copies.seal(departure, &mut self.datagram);
-            let datagram = &self.datagram[..length];
-            let (port, place) = (copies.source_port(departure), departure.peer.index());
-            let steering = links.steering.get(place).copied().flatten().filter(|it| it.0 == to);
-            let other_source =
-                self.wire.raw.as_ref().zip(port).map(|(raw, port)| SocketAddrV4::new(raw.1, port));
-            let hop = links.hops.get(place).copied().flatten().filter(|it| it.0 == to && self.link.is_some());
-            let way = match (hop, steering) {
-                (Some((_, hop)), _) => Some(Egress::Link(hop, to)),
-                (None, Some((_, uplink))) => Some(Egress::Steered(uplink, to)),
-                (None, None) => other_source.map(|_| Egress::Raw(to)),
-            };
-            match way.zip(other_source.or(links.from)) {
-                Some((way, from)) => self.ready.push(way, [&packet_header(from, to, length), datagram]),
-                None => self.ready.push(Egress::Udp(to), [&[], datagram]),
-            }
+            self.seal_one(departure.peer, copies.source_port(departure), |out| copies.seal(departure, out));
+        }
+    }
+
+    /// With a `port`, the datagram leaves from that one.
+    pub fn seal_one(
+        &mut self,
+        peer: NodeId,
+        port: Option<u16>,
+        seal: impl FnOnce(&mut Datagram) -> (SocketAddrV4, usize),
+    ) {
+        let links = self.wire.links.load();
+        let (to, length) = seal(&mut self.datagram);
+        let (datagram, place) = (&self.datagram[..length], peer.index());
+        let steering = links.steering.get(place).copied().flatten().filter(|it| it.0 == to);
+        let other_source = self.wire.raw.as_ref().zip(port).map(|(raw, port)| SocketAddrV4::new(raw.1, port));
+        let hop = links.hops.get(place).copied().flatten().filter(|it| it.0 == to && self.link.is_some());
+        let way = match (hop, steering) {
+            (Some((_, hop)), _) => Some(Egress::Link(hop, to)),
+            (None, Some((_, uplink))) => Some(Egress::Steered(uplink, to)),
+            (None, None) => other_source.map(|_| Egress::Raw(to)),
+        };
+        match way.zip(other_source.or(links.from)) {
+            Some((way, from)) => self.ready.push(way, [&packet_header(from, to, length), datagram]),
+            None => self.ready.push(Egress::Udp(to), [&[], datagram]),
         }
     }
 

@@ -44,7 +44,7 @@ pub(crate) fn of_frame(frame: &Frame<'_>) -> Cost {
         Frame::Sound { .. } | Frame::Sounded { .. } => Requests.pays(2_000),
         Frame::Lent { posts, .. } => Requests.pays(2_000 + posts.len() * 30),
         Frame::Key { .. } => Relaying.pays(2_000),
-        Frame::Relay { .. } | Frame::Spare { .. } => Relaying.pays(6_000),
+        Frame::Relay { .. } | Frame::Spare { .. } => Relaying.pays(4_000),
         Frame::Ration { .. }
         | Frame::Echo { .. }
         | Frame::Fetch { .. }
@@ -120,7 +120,7 @@ pub(crate) const fn of_chase(account: Account) -> Cost {
     account.pays(150_000)
 }
 
-/// What a well-signed batch earns its publisher: more than its shards, its notices and a chase can have cost this node.
+/// What a well-signed batch earns its publisher: more than asking for its shards, its notices and a chase can have cost this node.
 pub(crate) fn earned_by(batch_bytes: usize) -> [Cost; 3] {
     let shards = 4 * batch_bytes.div_ceil(PIECE_BYTES) + 64;
     let notices = Cost { account: Account::Waiting, work: 4 * FREE };

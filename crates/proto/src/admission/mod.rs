@@ -36,7 +36,7 @@ pub(crate) enum Account {
     Hearsay,
     /// Checks of the proofs of forks that it passes on.
     Proofs,
-    /// Passing its shards on, and asking for those that are missing. Its well-signed batches earn credit here.
+    /// Asking for its shards that are missing. Its well-signed batches earn credit here.
     Relaying,
     Requests,
     /// Passing signed rosters on, and checking them. A burst holds the largest.

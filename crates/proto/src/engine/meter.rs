@@ -82,6 +82,7 @@ impl<S: Suite, L: Store> Core<S, L> {
     /// A well-signed batch pays for its own relaying, and for its key having come too soon or too late.
     pub(super) fn credit_publisher(&mut self, now: Instant, publisher: NodeId, batch_bytes: usize) {
         self.context.intake.barren.handle_batch(now, publisher, batch_bytes);
+        self.spares.allowances.handle_batch(now, publisher, batch_bytes);
         for earned in cost::earned_by(batch_bytes) {
             if self.context.admission.has_spent(publisher, earned.account) {
                 let payer = self.payer(publisher);

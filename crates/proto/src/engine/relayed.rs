@@ -4,8 +4,9 @@ use evencast_types::{Instant, NodeId, Now};
 
 use super::Core;
 use crate::admission::Account;
-use crate::admission::cost::{self, Cost};
+use crate::admission::cost;
 use crate::crypto::Suite;
+use crate::relay::fanout::Fanout;
 use crate::relay::supply::{Body, ask_for_spares};
 use crate::relay::watch::is_short;
 use crate::repair::Grounds;
@@ -16,6 +17,31 @@ use crate::wire::batch::Batch;
 use crate::wire::{BodyKey, Frame, Head, Shard};
 
 impl<S: Suite, L: Store> Core<S, L> {
+    /// A shard to pass on, for a driver that has another thread seal and send those. What is not taken here comes from
+    /// [`Self::poll_output`], a datagram at a time. Ask after queueing datagrams too.
+    pub fn poll_fanout(&mut self) -> Option<Fanout<S>> {
+        #[cfg(feature = "testbed")]
+        if self.conduct.is_some() {
+            return None;
+        }
+        let (peers, frames) = self.spares.passing.pop_front()?;
+        let links = self.sessions.links(&self.context);
+        let linked = peers.into_iter().filter(|peer| links[peer.index()].is_some());
+        let to = linked.filter_map(|peer| Some((peer, self.sessions.take_counter(peer)?))).collect();
+        Some(Fanout { from: self.context.me, frames, to, links })
+    }
+
+    pub fn has_fanout(&self) -> bool {
+        !self.spares.passing.is_empty()
+    }
+
+    /// Leaves the shards that the driver has not taken to the outbox.
+    pub(super) fn spill_fanouts(&mut self) {
+        while let Some((peers, frames)) = self.spares.passing.pop_front() {
+            self.context.send_frames(peers, &frames);
+        }
+    }
+
     pub(super) fn handle_shard(&mut self, arrived: Now, shard: &Shard<'_>) {
         if !self.allows(arrived.mono, shard.publisher, Account::Timed) {
             return self.context.counters.dropped_over_rate += 1;
@@ -100,11 +126,8 @@ impl<S: Suite, L: Store> Core<S, L> {
                 Awaited::Shards => true,
                 Awaited::Nothing => false,
             };
-            if is_short && self.allows(now, reserve.publisher, Account::Relaying) {
-                let waiting = self.context.outbox.len();
-                self.spares.release(&mut self.context, &reserve);
-                let work = cost::SEND * (self.context.outbox.len() - waiting) as u32;
-                self.charge(now, reserve.publisher, Cost { account: Account::Relaying, work });
+            if is_short {
+                self.spares.release(now, &mut self.context, reserve);
             }
         }
         while let Some(publisher) = self.supplies.poll_overdue(now) {

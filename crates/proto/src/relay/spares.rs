@@ -7,9 +7,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use evencast_types::{Instant, NodeId};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
+use crate::admission::intake::INTAKE_DATAGRAMS;
 use crate::context::Context;
+use crate::relay::allowance::{Allowances, Request};
 use crate::wire::{Frame, MAX_GROUP, Shard, Watch};
 
 /// How long a relay honours one request for spares.
@@ -47,6 +49,11 @@ pub(crate) struct Spares {
     /// By when each is to be judged, and then in the order in which they came.
     reserves: BTreeMap<(Instant, u64), Reserve>,
     reserved: u64,
+    pub allowances: Allowances,
+    /// The shards that are to be passed on, each with its receivers.
+    pub passing: VecDeque<(Vec<NodeId>, Bytes)>,
+    /// The publisher, body and index of those that were passed on as they joined the intake.
+    passed: FxHashSet<(NodeId, u64, u8)>,
 }
 
 impl Spares {
@@ -55,10 +62,60 @@ impl Spares {
         self.by_publisher.get(&publisher).map(|duty| &duty.group[..])
     }
 
-    pub fn handle_relay(&mut self, context: &mut Context, group: Vec<NodeId>, shard: Shard<'_>) {
-        if let Some(duty) = self.join(shard.publisher, group) {
-            context.send_to_all(duty.group.iter().copied(), &Frame::Shard { shard });
+    pub fn handle_relay(
+        &mut self,
+        now: Instant,
+        context: &mut Context,
+        group: Vec<NodeId>,
+        shard: Shard<'_>,
+    ) {
+        if !self.passed.remove(&(shard.publisher, shard.body, shard.index)) {
+            self.relay(now, context, group, shard);
         }
+    }
+
+    /// The frame is about to wait in the intake. That would make the whole group late, so its shard goes on now.
+    pub fn handle_queued_relay(
+        &mut self,
+        now: Instant,
+        context: &mut Context,
+        group: Vec<NodeId>,
+        shard: Shard<'_>,
+    ) {
+        // What the intake has dropped is never read.
+        if context.intake.is_empty() || self.passed.len() == INTAKE_DATAGRAMS {
+            self.passed.clear();
+        }
+        let name = (shard.publisher, shard.body, shard.index);
+        if !self.passed.contains(&name) && self.relay(now, context, group, shard) {
+            self.passed.insert(name);
+        }
+    }
+
+    fn relay(&mut self, now: Instant, context: &mut Context, group: Vec<NodeId>, shard: Shard<'_>) -> bool {
+        let Some(duty) = self.join(shard.publisher, group) else { return false };
+        let to = duty.group.clone();
+        self.pass_on(now, context, shard.publisher, to, Frame::Shard { shard }.to_bytes())
+    }
+
+    /// False if the publisher's allowance does not cover it.
+    fn pass_on(
+        &mut self,
+        now: Instant,
+        context: &mut Context,
+        publisher: NodeId,
+        mut to: Vec<NodeId>,
+        frames: Bytes,
+    ) -> bool {
+        to.retain(|&peer| context.is_up(peer));
+        let (members, unread) = (context.roster.ids().len(), context.intake.longest_wait());
+        let is_allowed =
+            self.allowances.admit(now, Request { publisher, datagrams: to.len() as u32, members, unread });
+        context.counters.dropped_over_rate += u64::from(!is_allowed);
+        if is_allowed && !to.is_empty() {
+            self.passing.push_back((to, frames));
+        }
+        is_allowed
     }
 
     pub fn handle_spare(
@@ -72,11 +129,12 @@ impl Spares {
         let Some(duty) = self.join(shard.publisher, group) else { return };
         let frames = Frame::Shard { shard }.to_bytes();
         duty.short.retain(|&(_, asked)| now < asked + NEED_LIFE);
-        context.send_frames(duty.short.iter().map(|&(peer, _)| peer), &frames);
+        let short = duty.short.iter().map(|&(peer, _)| peer).collect();
         if duty.held.len() == MOST_HELD {
             duty.held.pop_front();
         }
         duty.held.push_back((now, frames.clone()));
+        self.pass_on(now, context, shard.publisher, short, frames.clone());
         let due = now + Duration::from_micros(watch.wait_us.into()).min(LONGEST_WAIT);
         let reserve = Reserve { publisher: shard.publisher, body: shard.body, watch, prints, frames };
         self.reserved += 1;
@@ -95,10 +153,10 @@ impl Spares {
     }
 
     /// Passes a reserve on to those of its group that have not asked for it already.
-    pub fn release(&self, context: &mut Context, reserve: &Reserve) {
+    pub fn release(&mut self, now: Instant, context: &mut Context, reserve: Reserve) {
         let Some(Duty { group, short, .. }) = self.by_publisher.get(&reserve.publisher) else { return };
         let unserved = group.iter().copied().filter(|id| short.iter().all(|(peer, _)| peer != id));
-        context.send_frames(unserved, &reserve.frames);
+        self.pass_on(now, context, reserve.publisher, unserved.collect(), reserve.frames);
     }
 
     pub fn handle_need(&mut self, now: Instant, context: &mut Context, from: NodeId, publisher: NodeId) {
