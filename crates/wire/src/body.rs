@@ -2,9 +2,9 @@
 
 mod code;
 
-use crate::BodyKey;
 use crate::batch::MAX_BATCH_BYTES;
 use crate::seal::first_word;
+use crate::{BodyKey, MAX_GROUP, MAX_WIDE_GROUP};
 use evencast_batch::crypto::{Suite, TAG_BYTES};
 
 /// What is left of a `Spare` frame for its shard and its prints.
@@ -13,7 +13,7 @@ const MAX_NEEDED: usize = needed_for(MAX_BATCH_BYTES);
 const SMALL_GROUP: usize = 24;
 const HONEST_PARTS: usize = 3;
 /// An index is one byte, and an element of the code's field.
-pub const MAX_TOTAL: usize = enough_of_a_third(MAX_NEEDED);
+pub const MAX_TOTAL: usize = enough_of_a_third(MAX_NEEDED, MAX_WIDE_GROUP);
 /// What is left of a `Shard` frame for its shard.
 const PLAIN_ROOM_BYTES: usize = 1194;
 /// The index of the first plain shard. An index is also a nonce, so no relayed shard may have it.
@@ -21,9 +21,11 @@ pub const FIRST_PLAIN: u8 = 192;
 const _: () = assert!(MAX_TOTAL <= FIRST_PLAIN as usize);
 const _: () = assert!(FIRST_PLAIN as usize + MAX_BATCH_BYTES.div_ceil(PLAIN_ROOM_BYTES) < 256);
 
-/// With a third of a full group serving, `needed` of this many shards fail to come about once in 100,000.
-const fn enough_of_a_third(needed: usize) -> usize {
-    2 * needed + (100 * needed).isqrt() + 13
+/// With a third of the relays serving, `needed` of this many shards fail to come about once in 100,000. A draw from more
+/// relays is less even.
+const fn enough_of_a_third(needed: usize, relays: usize) -> usize {
+    let wider = relays.saturating_sub(MAX_GROUP);
+    2 * needed + (100 * needed).isqrt() + 13 + wider * (needed + 8) / (MAX_GROUP + wider) * 2 / 3
 }
 
 /// With 15% of relays withholding, `needed` of this many shards fail to come about once in 10,000.
@@ -76,7 +78,8 @@ impl Shape {
 
     /// The same with the spares, after which a third of any group is enough.
     pub fn with_spares(self, relays: usize) -> Self {
-        self.for_group(relays).at_least(self.sure_of_a_third(relays).min(enough_of_a_third(self.needed)))
+        self.for_group(relays)
+            .at_least(self.sure_of_a_third(relays).min(enough_of_a_third(self.needed, relays)))
     }
 
     /// This shape for `relays`, and spares for `guests` as well, at the same rate. They may be all of a city that serves.
@@ -242,7 +245,10 @@ mod tests {
     #[test]
     fn a_third_of_a_large_group_seldom_goes_short_with_its_spares() {
         let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
-        for (needed, relays) in [(1, 128), (3, 128), (3, 60), (14, 128), (14, 40), (MAX_NEEDED, 128)] {
+        let wide = [1, 5, 14, MAX_NEEDED].map(|needed| (needed, MAX_WIDE_GROUP));
+        for (needed, relays) in
+            [(1, 128), (3, 128), (3, 60), (14, 128), (14, 40), (MAX_NEEDED, 128)].into_iter().chain(wide)
+        {
             let total = shape(needed).with_spares(relays).total;
             let mut serves: Vec<_> = (0..relays).map(|relay| relay % 3 == 0).collect();
             let short = (0..10_000).filter(|_| {

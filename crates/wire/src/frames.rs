@@ -7,7 +7,7 @@ use crate::batch::Receipt;
 use crate::fork::Fork;
 use crate::notice::Notice;
 use crate::records::*;
-use crate::{Field, MAX_FRAMES_BYTES};
+use crate::{Field, MAX_FRAMES_BYTES, Members};
 
 /// In place of a frame's tag: the rest of the datagram is filler.
 const PADDING: u8 = 0;
@@ -89,6 +89,9 @@ frames! {
     24 FetchBack { fetch: Fetch }
     /// As `Relay`, but to be passed on only if too few of the shards with these prints come, or to a peer that has sent a `Need`.
     30 Spare { group: Vec<NodeId>, watch: Watch, prints: Vec<u16>, shard: Shard<'a> }
+    /// `Relay` and `Spare` in wire 5.
+    80 WideRelay { group: Members, shard: Shard<'a> }
+    81 WideSpare { group: Members, watch: Watch, prints: Vec<u16>, shard: Shard<'a> }
     /// The sender is short of this publisher's shards, and asks for spares for the next few seconds.
     31 Need { publisher: NodeId }
     /// From one node's gossip of signed rosters to another's.

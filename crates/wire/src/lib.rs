@@ -5,6 +5,7 @@ pub mod hello;
 pub mod seal;
 
 mod frames;
+mod members;
 mod records;
 mod release;
 
@@ -16,6 +17,7 @@ use evencast_batch::crypto::TAG_BYTES;
 
 pub use evencast_batch::{Field, MAX_DATAGRAM_BYTES, WIRE_VERSION, batch, fork, notice};
 pub use frames::Frame;
+pub use members::Members;
 pub use records::*;
 pub use release::Release;
 
@@ -23,8 +25,9 @@ pub const ENVELOPE_BYTES: usize = 12;
 pub const MAX_FRAMES_BYTES: usize = MAX_DATAGRAM_BYTES - ENVELOPE_BYTES - TAG_BYTES;
 /// A batch is cut into pieces or shards of at most this size, which leaves room for a relay's group.
 pub const PIECE_BYTES: usize = 936;
-/// The most peers that one relay passes a shard on to.
+/// The most peers that one relay passes a shard on to, if they are named in a plain list, and as [`Members`].
 pub const MAX_GROUP: usize = 128;
+pub const MAX_WIDE_GROUP: usize = 256;
 /// The most chain heads in a pong.
 pub const PAGE_HEADS: usize = 80;
 /// The most chain heads in a digest.

@@ -44,7 +44,9 @@ pub(crate) fn of_frame(frame: &Frame<'_>) -> Cost {
         Frame::Sound { .. } | Frame::Sounded { .. } => Requests.pays(2_000),
         Frame::Lent { posts, .. } => Requests.pays(2_000 + posts.len() * 30),
         Frame::Key { .. } => Relaying.pays(2_000),
-        Frame::Relay { .. } | Frame::Spare { .. } => Relaying.pays(4_000),
+        Frame::Relay { .. } | Frame::Spare { .. } | Frame::WideRelay { .. } | Frame::WideSpare { .. } => {
+            Relaying.pays(4_000)
+        }
         Frame::Ration { .. }
         | Frame::Echo { .. }
         | Frame::Fetch { .. }

@@ -97,9 +97,11 @@ impl<S: Suite> Tap<S> {
                 Frame::Copy { piece } | Frame::Repair { piece } => {
                     self.assembly.handle_piece(now, from, &piece)
                 }
-                Frame::Shard { shard } | Frame::Relay { shard, .. } | Frame::Spare { shard, .. } => {
-                    self.assembly.handle_shard(now, &shard)
-                }
+                Frame::Shard { shard }
+                | Frame::Relay { shard, .. }
+                | Frame::Spare { shard, .. }
+                | Frame::WideRelay { shard, .. }
+                | Frame::WideSpare { shard, .. } => self.assembly.handle_shard(now, &shard),
                 Frame::Key { key, .. } => self.assembly.handle_key(now, from, &key).batch(),
                 Frame::Sealed { split, prints, shard } => {
                     self.assembly.handle_unrelayed(now, &shard).or_else(|| {

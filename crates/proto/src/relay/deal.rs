@@ -115,7 +115,7 @@ impl Dealer {
             let hands =
                 [(hosts, 0..total, Duration::ZERO), (guests, total..all_dealt(group).total, group.reach)];
             for (among, indices, reach) in hands {
-                let wait_us = (RELAYING_TIME + reach).as_micros() as u16;
+                let wait_us = (RELAYING_TIME + group.longer_passing() + reach).as_micros() as u16;
                 holders.clear();
                 holders.extend(among.choose_multiple(rng, indices.len()));
                 for (index, &holder) in indices.zip(holders.iter().cycle()) {

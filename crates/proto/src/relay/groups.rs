@@ -15,8 +15,8 @@ use crate::publish::audience::Audience;
 use crate::relay::deal::{BODY_LEAD, GUEST_LEAD, LONER_LEAD};
 use crate::relay::locality::LONGEST_REACH;
 use crate::relay::wrapping::Labels;
-use crate::wire::MAX_GROUP;
 use crate::wire::body::MAX_TOTAL;
+use crate::wire::{MAX_GROUP, Members};
 
 /// Peers of one locality are in one group only if their estimates agree this well.
 const DEPTH: Duration = Duration::from_micros(2500);
@@ -33,6 +33,8 @@ const MOST_GROUPS: usize = u16::MAX as usize / MAX_TOTAL - 1;
 const BYPASSED_PERCENT: usize = 30;
 /// The share of the venue that may get whole bodies for being the farthest.
 const FARTHEST_ALONE_PERCENT: usize = 4;
+/// What a relay may take to send one datagram.
+const PASSING_EACH: Duration = Duration::from_micros(4);
 
 #[derive(Clone)]
 pub(crate) struct Group {
@@ -50,9 +52,14 @@ pub(crate) struct Group {
 }
 
 impl Group {
-    /// How long before the instant a shard reaches its relay.
+    /// How long before the instant a shard reaches its relay. That leaves time for the spares to follow the others.
     pub fn lead(&self) -> Duration {
-        BODY_LEAD.max(self.reach + GUEST_LEAD)
+        BODY_LEAD.max(self.reach + GUEST_LEAD) + 2 * self.longer_passing()
+    }
+
+    /// How much longer its relays take than the usual times allow for.
+    pub fn longer_passing(&self) -> Duration {
+        PASSING_EACH * self.receivers.len().saturating_sub(MAX_GROUP) as u32
     }
 }
 
@@ -75,8 +82,8 @@ pub(crate) struct Groups {
     insured: FxHashSet<NodeId>,
     /// By id, as the groups were formed.
     pub is_bypassed: Vec<bool>,
-    /// How much of `BODY_LEAD` is spared, because the farthest peers have no relays.
-    pub spared: Duration,
+    /// How long before the farthest peer's key the first shard leaves. None until the groups are formed.
+    pub lead: Option<Duration>,
     /// Those that have asked for a bypass, the latest last.
     bypassed: VecDeque<NodeId>,
     /// Until when the groups stand, and for which peers.
@@ -115,7 +122,8 @@ impl Groups {
         self.alone_or_insured.len() - self.alone.len()
     }
 
-    pub fn refresh(&mut self, now: Instant, context: &Context, audience: &Audience) {
+    /// If batches are held anyway, the relays' lead adds no delay.
+    pub fn refresh(&mut self, now: Instant, context: &Context, audience: &Audience, is_held: bool) {
         if self.formed.is_some_and(|(until, revision)| now < until && revision == context.peers_revision) {
             return;
         }
@@ -127,6 +135,8 @@ impl Groups {
         self.is_bypassed = is_bypassed;
         let mut seats: Vec<_> = audience.peers.iter().map(|&id| seat(context, audience, id)).collect();
         seats.sort_unstable();
+        let has_wire_5 = context.has_wire_5();
+        let most = if has_wire_5 { Members::most(context.peers.len()) } else { MAX_GROUP };
         for mut rest in seats.chunk_by_mut(|a, b| a.locality.is_some() && a.locality == b.locality) {
             while let Some(limit) = rest.first().map(|nearest| nearest.delay + DEPTH) {
                 let level;
@@ -134,11 +144,16 @@ impl Groups {
                 // By id, which a new estimate does not change: relays remember who in their group is short.
                 level.sort_unstable_by_key(|seat| (!seat.reach.is_zero(), seat.id));
                 // Dealt round, so that a subnet full of colluders is not a group by itself.
-                let count = level.len().div_ceil(MAX_GROUP);
-                (0..count).for_each(|first| self.add(level[first..].iter().step_by(count), audience));
+                let count = level.len().div_ceil(most);
+                (0..count)
+                    .for_each(|first| self.add(level[first..].iter().step_by(count), audience, has_wire_5));
             }
         }
-        self.serve_farthest_alone(audience);
+        if !is_held {
+            self.serve_farthest_alone(audience);
+        }
+        let ahead = self.all.iter().map(|group| group.ahead).max().unwrap_or_default();
+        self.lead = Some(ahead.saturating_sub(audience.farthest()).max(LONER_LEAD));
         let insured =
             self.all.iter().flat_map(|group| &group.receivers).filter(|id| self.insured.contains(id));
         self.alone_or_insured = self.alone.iter().chain(insured).copied().collect();
@@ -156,11 +171,14 @@ impl Groups {
             room -= group.receivers.len();
             self.alone.extend(group.receivers);
         }
-        let ahead = self.all.last().map_or(soonest, |group| group.ahead.max(soonest));
-        self.spared = (audience.farthest() + BODY_LEAD).saturating_sub(ahead);
     }
 
-    fn add<'a>(&mut self, seats: impl Iterator<Item = &'a Seat> + Clone, audience: &Audience) {
+    fn add<'a>(
+        &mut self,
+        seats: impl Iterator<Item = &'a Seat> + Clone,
+        audience: &Audience,
+        has_wire_5: bool,
+    ) {
         let members: Vec<_> = seats.clone().map(|seat| seat.id).collect();
         let relays = seats.clone().filter(|seat| seat.reach.is_zero()).count();
         let mut group: Vec<_> = members.iter().copied().filter(|id| !self.is_bypassed[id.index()]).collect();
@@ -174,7 +192,7 @@ impl Groups {
             members,
             relays,
             reach: seats.map(|seat| seat.reach).max().unwrap_or_default(),
-            labels: Labels::new(&group),
+            labels: Labels::new(&group, has_wire_5),
             receivers: group,
         };
         group.ahead += group.lead();

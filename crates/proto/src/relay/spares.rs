@@ -12,7 +12,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::admission::intake::INTAKE_DATAGRAMS;
 use crate::context::Context;
 use crate::relay::allowance::{Allowances, Request};
-use crate::wire::{Frame, MAX_GROUP, Shard, Watch};
+use crate::wire::{Frame, MAX_WIDE_GROUP, Shard, Watch};
 
 /// How long a relay honours one request for spares.
 pub(crate) const NEED_LIFE: Duration = Duration::from_secs(5);
@@ -176,7 +176,7 @@ impl Spares {
 
     /// None for a group that names a peer twice, which would aim this node's link at that peer.
     fn join(&mut self, publisher: NodeId, group: Vec<NodeId>) -> Option<&mut Duty> {
-        if group.len() > MAX_GROUP || !group.is_sorted_by(|a, b| a < b) || group.contains(&publisher) {
+        if group.len() > MAX_WIDE_GROUP || !group.is_sorted_by(|a, b| a < b) || group.contains(&publisher) {
             return None;
         }
         let duty = self.by_publisher.entry(publisher).or_default();

@@ -9,7 +9,7 @@ use evencast_types::{Instant, NodeId};
 use crate::publish::audience::Audience;
 use crate::publish::burst::Departure;
 use crate::relay::watch::print;
-use crate::wire::{Field, Frame, Shard, Watch};
+use crate::wire::{Field, Frame, Members, Shard, Watch};
 
 /// A `Watch` on the wire, and the number of prints.
 const WATCH_BYTES: usize = 12;
@@ -22,13 +22,27 @@ pub(crate) struct Labels {
 }
 
 impl Labels {
-    pub fn new(group: &[NodeId]) -> Self {
+    pub fn new(group: &[NodeId], has_wire_5: bool) -> Self {
         let shard = Shard { publisher: NodeId(0), body: 0, index: 0, sealed: &[] };
         let (watch, prints) = (Watch { wait_us: 0, needed: 0, salt: 0 }, Vec::new());
-        let relay = Frame::Relay { group: group.to_vec(), shard }.to_bytes();
-        let spare = Frame::Spare { group: group.to_vec(), watch, prints, shard }.to_bytes();
+        let [relay, spare] = frames(group, has_wire_5, (watch, prints), shard).map(|it| it.to_bytes());
         let length = relay.len() + 1 - Frame::Shard { shard }.to_bytes().len();
         Self { relay: relay.slice(..length), spare: spare.slice(..length) }
+    }
+}
+
+fn frames<'a>(
+    group: &[NodeId],
+    has_wire_5: bool,
+    (watch, prints): (Watch, Vec<u16>),
+    shard: Shard<'a>,
+) -> [Frame<'a>; 2] {
+    let group = group.to_vec();
+    if has_wire_5 {
+        let group = Members(group);
+        [Frame::WideRelay { group: group.clone(), shard }, Frame::WideSpare { group, watch, prints, shard }]
+    } else {
+        [Frame::Relay { group: group.clone(), shard }, Frame::Spare { group, watch, prints, shard }]
     }
 }
 
@@ -98,18 +112,20 @@ mod tests {
 
     #[test]
     fn a_prefix_makes_a_shard_the_frame_that_its_holder_decodes() {
-        let (group, watch) =
-            (vec![NodeId(3), NodeId(8)], Watch { wait_us: 1, needed: 2, salt: u64::MAX / 3 });
-        let by_payload = [None, Some(watch)].map(|watch| Wrapping { group: 0, watch }).to_vec();
-        let wrappings = Wrappings { labels: vec![Labels::new(&group)], digests: vec![5, 6], by_payload };
-        let shard = Shard { publisher: NodeId(1), body: 7, index: 9, sealed: b"sealed" };
-        let prints = [5, 6].map(|digest| print(digest, watch.salt)).to_vec();
-        let frames =
-            [Frame::Relay { group: group.clone(), shard }, Frame::Spare { group, watch, prints, shard }];
-        for (frame, payload) in frames.iter().zip(0..) {
-            let prefix = wrappings.prefix(payload).unwrap();
-            assert_eq!(Some(prefix.len()), wrappings.prefix_bytes(payload));
-            assert_eq!([&prefix, &Frame::Shard { shard }.to_bytes()[1..]].concat(), frame.to_bytes());
+        for has_wire_5 in [false, true] {
+            let (group, watch) =
+                (vec![NodeId(3), NodeId(8)], Watch { wait_us: 1, needed: 2, salt: u64::MAX / 3 });
+            let by_payload = [None, Some(watch)].map(|watch| Wrapping { group: 0, watch }).to_vec();
+            let wrappings =
+                Wrappings { labels: vec![Labels::new(&group, has_wire_5)], digests: vec![5, 6], by_payload };
+            let shard = Shard { publisher: NodeId(1), body: 7, index: 9, sealed: b"sealed" };
+            let prints = [5, 6].map(|digest| print(digest, watch.salt)).to_vec();
+            let frames = frames(&group, has_wire_5, (watch, prints), shard);
+            for (frame, payload) in frames.iter().zip(0..) {
+                let prefix = wrappings.prefix(payload).unwrap();
+                assert_eq!(Some(prefix.len()), wrappings.prefix_bytes(payload));
+                assert_eq!([&prefix, &Frame::Shard { shard }.to_bytes()[1..]].concat(), frame.to_bytes());
+            }
         }
     }
 }

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use evencast_proto::wire::Frame;
+use evencast_proto::wire::{Frame, Members};
 use evencast_proto::{Conduct, Output, Ration, Suite};
 use evencast_types::{Instant, NodeId, Now, WallTime};
 
@@ -175,7 +175,9 @@ impl<S: Suite> Conduct<S> for Cheat {
         {
             let (asked, complaint) = match frame {
                 Frame::Key { .. } if self.manner.bypasses => (vec![from], Frame::Bypass {}),
-                Frame::Relay { group, .. } if !self.manner.bypasses => {
+                Frame::Relay { group, .. } | Frame::WideRelay { group: Members(group), .. }
+                    if !self.manner.bypasses =>
+                {
                     (group, Frame::Need { publisher: from })
                 }
                 _ => continue,
