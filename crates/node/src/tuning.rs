@@ -23,7 +23,7 @@ const FEW_THREADS: usize = 8;
 /// Sealing and sending one small datagram, with several threads at work.
 const UDP_COPY_NS: u32 = 2_200;
 const LINK_COPY_NS: u32 = 1_200;
-/// A sleep on a virtual machine ends 25 us late as a rule, and 80 us late once in a hundred.
+/// A sleep on a virtual machine ends 20 to 70 us late, by its length.
 pub const SPIN: Duration = Duration::from_micros(60);
 
 /// In a small venue a planning thread would save a few microseconds, and cost as many.

@@ -5,6 +5,7 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
+use evencast_proto::Departure;
 use evencast_types::Instant;
 
 use super::copies::Copies;
@@ -12,6 +13,17 @@ use super::outlet::{GROUP, Outlet, Packets};
 
 /// Any copy may be this late.
 const LEAST_SLIP: Duration = Duration::from_micros(50);
+/// Well under the 1% of peers that the head start forgives.
+const FORGIVEN_ONE_IN: usize = 256;
+/// A loose shard may leave this much before its time, so that threads send it while they would otherwise wait.
+pub const LOOSE: Duration = Duration::from_micros(400);
+
+/// The departures of a flight lie on two tracks, each in order of time.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Track {
+    Exact,
+    Loose,
+}
 
 /// No thread has a share of a flight. Each claims a few copies as they fall due, so one that
 /// stalls holds back those few and the others carry on.
@@ -19,6 +31,8 @@ pub struct Flight<C> {
     pub copies: C,
     /// Its departures were moved before it came here.
     pub is_postponed: bool,
+    /// Where the loose track begins.
+    first_loose: usize,
     /// For each block of `GROUP` departures, its copies if some thread has sealed them ahead.
     sealed: Vec<OnceLock<Packets>>,
     /// Set by the first claim: a flight that starts late moves whole, and stays fair. One with crowds
@@ -31,28 +45,30 @@ pub struct Flight<C> {
 #[derive(Default)]
 #[repr(align(128))]
 struct Progress {
-    claimed: AtomicUsize,
+    /// By track: the place of its next departure.
+    claimed: [AtomicUsize; 2],
     sent: AtomicUsize,
     worst_late_ns: AtomicU64,
 }
 
 impl<C: Copies> Flight<C> {
-    pub fn new(copies: C, has_crowds: bool, is_postponed: bool) -> Self {
-        let blocks = if has_crowds { copies.departures().len().div_ceil(GROUP) } else { 0 };
+    pub fn new(copies: C, first_loose: usize, has_crowds: bool, is_postponed: bool) -> Self {
+        let blocks = if has_crowds { first_loose.div_ceil(GROUP) } else { 0 };
         let slip = if has_crowds { Duration::ZERO.into() } else { OnceLock::new() };
         Self {
             copies,
             is_postponed,
+            first_loose,
             slip,
             sealed: vec![OnceLock::new(); blocks],
-            progress: Progress::default(),
+            progress: Progress { claimed: [0, first_loose].map(AtomicUsize::new), ..Progress::default() },
         }
     }
 
     /// Nobody waits for this: a block that is not ready in time is sealed by the thread that sends it.
     pub fn seal_ahead(&self, block: usize, outlet: &mut Outlet) {
-        let departures = self.copies.departures().chunks(GROUP).nth(block).unwrap_or_default();
-        if block * GROUP >= self.progress.claimed.load(Ordering::Relaxed) {
+        let departures = self.up_to_end(Track::Exact).chunks(GROUP).nth(block).unwrap_or_default();
+        if block * GROUP >= self.claimed(Track::Exact).load(Ordering::Relaxed) {
             outlet.seal(&self.copies, departures);
             let _ = self.sealed[block].set(outlet.set_aside());
         }
@@ -63,7 +79,7 @@ impl<C: Copies> Flight<C> {
         while !claim.is_empty() {
             let (block, first) = (claim.start / GROUP, claim.start % GROUP);
             let count = claim.len().min(GROUP - first);
-            match self.sealed.get(block).and_then(OnceLock::get) {
+            match self.sealed.get(block).filter(|_| claim.start < self.first_loose).and_then(OnceLock::get) {
                 Some(packets) => outlet.take_up(packets, first, count),
                 None => outlet.seal(&self.copies, &self.copies.departures()[claim.start..][..count]),
             }
@@ -76,19 +92,36 @@ impl<C: Copies> Flight<C> {
         self.slip.get().copied().unwrap_or_default()
     }
 
-    /// When the first copy that nobody has claimed is due.
-    pub fn next_at(&self) -> Option<Instant> {
-        let claimed = self.progress.claimed.load(Ordering::Relaxed);
-        self.copies.departures().get(claimed).map(|departure| departure.at + self.slip())
+    /// The departures as far as this track's last.
+    fn up_to_end(&self, track: Track) -> &[Departure] {
+        let all = self.copies.departures();
+        if track == Track::Exact { &all[..self.first_loose] } else { all }
+    }
+
+    fn claimed(&self, track: Track) -> &AtomicUsize {
+        &self.progress.claimed[track as usize]
+    }
+
+    /// When the first departure that nobody has claimed is due.
+    pub fn next_at(&self, track: Track) -> Option<Instant> {
+        let claimed = self.claimed(track).load(Ordering::Relaxed);
+        self.up_to_end(track).get(claimed).map(|departure| departure.at + self.slip())
+    }
+
+    /// When so many exact copies will be due that the head start could not forgive them all.
+    pub fn many_at(&self) -> Option<Instant> {
+        let (exact, claimed) =
+            (self.up_to_end(Track::Exact), self.claimed(Track::Exact).load(Ordering::Relaxed));
+        exact.get(claimed + exact.len() / FORGIVEN_ONE_IN).or(exact.last()).map(|it| it.at + self.slip())
     }
 
     /// Claims up to `most` of the departures that are due by `now`. Call it once the first is.
-    pub fn claim(&self, now: Instant, most: usize) -> Range<usize> {
-        let departures = self.copies.departures();
+    pub fn claim(&self, track: Track, now: Instant, most: usize) -> Range<usize> {
+        let departures = self.up_to_end(track);
         let slip = || Some(now - departures[0].at).filter(|&late| late > LEAST_SLIP).unwrap_or_default();
-        let now = now - *self.slip.get_or_init(slip);
+        let now = now - if track == Track::Exact { *self.slip.get_or_init(slip) } else { self.slip() };
         let mut range = 0..0;
-        let _ = self.progress.claimed.fetch_update(Ordering::Relaxed, Ordering::Relaxed, |first| {
+        let _ = self.claimed(track).fetch_update(Ordering::Relaxed, Ordering::Relaxed, |first| {
             let due =
                 departures[first..].iter().take(most).take_while(|departure| departure.at <= now).count();
             range = first..first + due;

@@ -3,6 +3,7 @@
 //! The first thread sends everything that it can. The others sleep until the copies due together
 //! are more than one thread's work. All but the first two start only when that first happens.
 
+mod alarm;
 mod copies;
 mod crew;
 mod drain;
@@ -21,7 +22,7 @@ use std::sync::mpsc::{SyncSender, TrySendError, sync_channel};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-use evencast_proto::{BurstId, WireCosts, postpone};
+use evencast_proto::{BurstId, Departure, WireCosts, postpone};
 use evencast_sys::host::{LinkSocket, clock};
 
 use copies::Copies;
@@ -31,17 +32,19 @@ pub use forwarder::Forwarder;
 use outlet::Outlet;
 pub use outlet::{LinkTable, Queue, Wire};
 pub use tally::{LATENESS_BOUNDS_US, Lateness, SenderCounters};
-use worker::{Job, OnSent, Post, Role, Worker};
+use worker::{Job, Next, OnSent, Post, Role, Worker};
 
 /// Bursts queued for one thread. The calendar books far fewer in the longest time that one sleeps.
 const QUEUED_JOBS: usize = 1024;
 /// A dearer copy means a starved thread, and spreading bursts wider would not help that.
 const DEAREST_COPY_NS: u64 = 10_000;
+/// On a slower link one thread's shards can queue, so they keep to their booked times and are not in a key's way.
+const LOOSE_FROM_MBIT_S: u32 = 10_000;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Plan {
     pub costs: WireCosts,
-    /// How long before a copy is due the first thread stops sleeping.
+    /// How long before a copy is due a thread stops sleeping, until it has learnt how late its sleeps end.
     pub spin: Duration,
     /// Whether the threads may use the link table.
     pub on_link: bool,
@@ -79,23 +82,29 @@ impl<C: Copies> Sender<C> {
     }
 
     pub fn send(&mut self, mut copies: C) -> io::Result<()> {
-        let Some(first_at) = copies.departures().first().map(|departure| departure.at) else {
+        if copies.departures().is_empty() {
             (self.on_sent)(copies.id());
             return Ok(());
-        };
+        }
         let delay = postpone(copies.departures_mut(), clock::mono());
-        let first_at = first_at + delay;
-        let rotas = self.crew.book(copies.departures());
+        let first_loose = self.put_loose_last(&mut copies);
+        let (exact, loose) = copies.departures().split_at(first_loose);
+        let (first_copy, first_shard) = (exact.first().map(|it| it.at), loose.first().map(|it| it.at));
+        let rotas = self.crew.book(exact, loose);
         let needed = rotas.iter().rposition(|rota| *rota != Rota::default()).unwrap_or(0) + 1;
         // If a thread cannot be had, the others do its share.
         let _ = (self.hands.len()..needed).try_for_each(|_| self.hire());
-        let flight = Arc::new(Flight::new(copies, needed > 1, !delay.is_zero()));
+        let flight = Arc::new(Flight::new(copies, first_loose, needed > 1, !delay.is_zero()));
         for (hand, rota) in self.hands.iter().zip(rotas) {
-            let wake = hand.role.wake_for(
-                Some(first_at),
-                rota.calls.first().copied(),
-                rota.blocks.first().map(|(at, _)| *at),
-            );
+            let next = Next {
+                copy: first_copy,
+                many: first_copy,
+                shard: first_shard,
+                call: rota.calls.first().copied(),
+                errand: rota.errands.first().copied(),
+                block: rota.blocks.first().map(|(at, _)| *at),
+            };
+            let wake = hand.role.wake_for(next).soonest();
             let job = Job { flight: Arc::clone(&flight), rota };
             let is_queued = match hand.jobs.try_send(job) {
                 Ok(()) => true,
@@ -113,6 +122,19 @@ impl<C: Copies> Sender<C> {
             }
         }
         Ok(())
+    }
+
+    /// Returns the place of the first loose shard.
+    fn put_loose_last(&self, copies: &mut C) -> usize {
+        if self.plan.costs.link_mbit_s < LOOSE_FROM_MBIT_S {
+            return copies.departures().len();
+        }
+        let (shards, exact): (Vec<Departure>, Vec<_>) =
+            copies.departures().iter().partition(|it| copies.is_shard(it));
+        let (front, back) = copies.departures_mut().split_at_mut(exact.len());
+        front.copy_from_slice(&exact);
+        back.copy_from_slice(&shards);
+        exact.len()
     }
 
     /// New costs for the calendar, if copies have lately cost a tenth more or less than it thinks.

@@ -13,10 +13,11 @@ use evencast_proto::BurstId;
 use evencast_sys::host::{clock, queues, unresolved_neighbours};
 use evencast_types::Instant;
 
+use super::alarm::Alarm;
 use super::copies::Copies;
 use super::crew::{Rota, SLOT_NS};
 use super::drain::{Drain, Look};
-use super::flight::Flight;
+use super::flight::{Flight, LOOSE, Track};
 use super::outlet::{Fate, GROUP, Outlet};
 use super::tally::{LATE_BURST, Tally};
 
@@ -24,8 +25,8 @@ use super::tally::{LATE_BURST, Tally};
 const WATCH: Duration = Duration::from_micros(120);
 /// The others let go of finished flights this often.
 const TIDY: Duration = Duration::from_millis(100);
-/// A crowd's blocks are sealed this long before they leave, so all are ready when the first is due.
-const SEAL_AHEAD: Duration = Duration::from_micros(700);
+/// Loose shards that are this late go before copies, which are of no use without them.
+const PRESSING: Duration = Duration::from_micros(300);
 /// A sleep that would end sooner than this costs more than it saves.
 const SHORTEST_SLEEP: Duration = Duration::from_micros(25);
 
@@ -62,22 +63,40 @@ pub struct Role {
     pub copy_ns: u32,
 }
 
+/// When the first of each kind of work is due.
+#[derive(Clone, Copy)]
+pub struct Next {
+    pub copy: Option<Instant>,
+    /// As `Flight::many_at`.
+    pub many: Option<Instant>,
+    pub shard: Option<Instant>,
+    pub call: Option<Instant>,
+    pub errand: Option<Instant>,
+    pub block: Option<Instant>,
+}
+
+/// When a thread must be running, and when it should be, give or take a wake-up.
+#[derive(Clone, Copy)]
+pub struct Wake {
+    exact: Instant,
+    rough: Instant,
+}
+
+impl Wake {
+    pub fn soonest(self) -> Instant {
+        self.exact.min(self.rough)
+    }
+}
+
 impl Role {
-    /// When to be awake, for the first copy, call and block to seal.
-    pub fn wake_for(self, copy: Option<Instant>, call: Option<Instant>, block: Option<Instant>) -> Instant {
-        let for_copy = copy.map(|at| match self.rank {
-            0 => at - self.spin,
-            1 => at + WATCH,
-            _ => at + TIDY,
-        });
-        // A whole crowd's copies depend on a call, so it is worth a longer spin.
-        let for_call = call.map(|at| at - 2 * self.spin);
-        for_copy
-            .into_iter()
-            .chain(for_call)
-            .chain(block.map(|at| at - SEAL_AHEAD))
-            .min()
-            .unwrap_or(Instant::NEVER)
+    pub fn wake_for(self, Next { copy, many, shard, call, errand, block }: Next) -> Wake {
+        let (own, rough) = match self.rank {
+            0 => (copy, [None, shard.map(|at| at - LOOSE / 2)]),
+            1 => (None, [many.map(|at| at + WATCH), shard.map(|at| at + PRESSING)]),
+            _ => (None, [copy, shard].map(|it| it.map(|at| at + TIDY))),
+        };
+        let first = |times: [Option<Instant>; 3]| times.into_iter().flatten().min().unwrap_or(Instant::NEVER);
+        Wake { exact: first([own, call, block]), rough: first([rough[0], rough[1], errand]) }
     }
 }
 
@@ -112,10 +131,12 @@ pub struct Worker<C> {
     jobs: Receiver<Job<C>>,
     outlet: Outlet,
     on_sent: OnSent,
-    /// By the earliest that each one's next copy can be due. Other threads may have moved it on.
-    flights: BinaryHeap<Due<Arc<Flight<C>>>>,
+    /// By track, and by the earliest that each one's next departure can be due. Other threads may have moved it on.
+    flights: [BinaryHeap<Due<Arc<Flight<C>>>>; 2],
     blocks: BinaryHeap<Due<(Arc<Flight<C>>, usize)>>,
     calls: BinaryHeap<Reverse<Instant>>,
+    errands: BinaryHeap<Reverse<Instant>>,
+    alarm: Alarm,
     claims: Vec<(Arc<Flight<C>>, Range<usize>)>,
     /// Only the first thread keeps it.
     drain: Drain,
@@ -124,8 +145,23 @@ pub struct Worker<C> {
 
 impl<C: Copies> Worker<C> {
     pub fn new(role: Role, post: Arc<Post>, jobs: Receiver<Job<C>>, outlet: Outlet, on_sent: OnSent) -> Self {
-        let (flights, blocks, calls, claims, drain) = Default::default();
-        Self { role, post, jobs, outlet, on_sent, flights, blocks, calls, claims, drain, is_dismissed: false }
+        let (flights, blocks, calls, errands, claims, drain, is_dismissed) = Default::default();
+        let alarm = Alarm::new(role.spin);
+        Self {
+            role,
+            post,
+            jobs,
+            outlet,
+            on_sent,
+            flights,
+            blocks,
+            calls,
+            errands,
+            alarm,
+            claims,
+            drain,
+            is_dismissed,
+        }
     }
 
     /// Returns once its channel has closed and every copy has been claimed.
@@ -135,24 +171,62 @@ impl<C: Copies> Worker<C> {
         loop {
             self.take_jobs();
             let now = clock::mono();
-            if self.send_due(now) || self.seal_ahead(now) {
+            let shard = self.next_at(Track::Loose);
+            let is_pressing = shard.is_some_and(|at| at + PRESSING < now);
+            if (is_pressing && self.send_due(Track::Loose, now))
+                || self.send_due(Track::Exact, now)
+                || self.seal_ahead(now)
+            {
                 continue;
             }
             if now >= self.drain.due() {
                 self.look_at_queue();
             }
-            let next_copy = self.next_copy();
-            if self.is_dismissed && next_copy.is_none() {
+            let next = self.next(now, shard);
+            if self.is_dismissed && next.copy.or(shard).is_none() {
                 return;
             }
+            let Wake { exact, rough } = self.role.wake_for(next);
+            let copy_ns = self.post.tally.copy_ns().unwrap_or(self.role.copy_ns.into());
+            if exact > now + Duration::from_nanos(copy_ns * GROUP as u64) && self.send_due(Track::Loose, now)
+            {
+                continue;
+            }
             let spares_core = self.post.spares_core.load(Ordering::Relaxed);
-            let role = Role { spin: if spares_core { Duration::ZERO } else { self.role.spin }, ..self.role };
-            let wake = role.wake_for(next_copy, self.next_call(now), self.blocks.peek().map(|block| block.0));
-            if wake > now + SHORTEST_SLEEP {
-                self.sleep_until(wake.min(self.drain.due()));
+            let lead = if spares_core || exact == Instant::NEVER {
+                Duration::ZERO
+            } else {
+                self.alarm.lead(exact - now)
+            };
+            if exact - lead > now + SHORTEST_SLEEP && rough > now {
+                self.sleep_until((exact - lead).min(rough).min(self.drain.due()));
             } else {
                 std::hint::spin_loop();
             }
+        }
+    }
+
+    fn next(&mut self, now: Instant, shard: Option<Instant>) -> Next {
+        // A call lasts for its whole slot.
+        while self.calls.peek().is_some_and(|call| call.0 + Duration::from_nanos(SLOT_NS) < now) {
+            self.calls.pop();
+        }
+        while self.errands.peek().is_some_and(|errand| errand.0 <= now) {
+            self.errands.pop();
+        }
+        let copy = self.next_at(Track::Exact);
+        // With one flight in the air, the second thread need not wake for a few stragglers.
+        let many = match self.flights[Track::Exact as usize].as_slice() {
+            [only] if self.role.rank == 1 => only.1.many_at(),
+            _ => copy,
+        };
+        Next {
+            copy,
+            many,
+            shard,
+            call: self.calls.peek().map(|call| call.0),
+            errand: self.errands.peek().map(|errand| errand.0),
+            block: self.blocks.peek().map(|block| block.0),
         }
     }
 
@@ -161,10 +235,13 @@ impl<C: Copies> Worker<C> {
         let mut has_news = false;
         while !self.is_dismissed {
             match self.jobs.try_recv() {
-                Ok(Job { flight, rota: Rota { calls, blocks } }) => {
+                Ok(Job { flight, rota: Rota { calls, errands, blocks } }) => {
                     self.blocks
                         .extend(blocks.into_iter().map(|(at, block)| Due(at, (Arc::clone(&flight), block))));
-                    self.flights.push(Due(Instant::ZERO, flight));
+                    self.flights
+                        .iter_mut()
+                        .for_each(|track| track.push(Due(Instant::ZERO, Arc::clone(&flight))));
+                    self.errands.extend(errands.into_iter().map(Reverse));
                     self.calls.extend(calls.into_iter().map(Reverse));
                 }
                 Err(TryRecvError::Empty) => break,
@@ -176,9 +253,9 @@ impl<C: Copies> Worker<C> {
     }
 
     /// Leaves the flight that is due first on top of the heap.
-    fn next_copy(&mut self) -> Option<Instant> {
-        while let Some(mut top) = self.flights.peek_mut() {
-            match top.1.next_at() {
+    fn next_at(&mut self, track: Track) -> Option<Instant> {
+        while let Some(mut top) = self.flights[track as usize].peek_mut() {
+            match top.1.next_at(track) {
                 Some(at) if at == top.0 => return Some(at),
                 Some(at) => top.0 = at,
                 None => drop(PeekMut::pop(top)),
@@ -187,19 +264,12 @@ impl<C: Copies> Worker<C> {
         None
     }
 
-    /// A call lasts for its whole slot.
-    fn next_call(&mut self, now: Instant) -> Option<Instant> {
-        while self.calls.peek()?.0 + Duration::from_nanos(SLOT_NS) < now {
-            self.calls.pop();
-        }
-        self.calls.peek().map(|call| call.0)
-    }
-
-    /// Sends one group of the copies that are due, from any flights. Says whether there were any.
-    fn send_due(&mut self, now: Instant) -> bool {
-        while self.outlet.room() > 0 && self.next_copy().is_some_and(|at| at <= now) {
-            let flight = Arc::clone(&self.flights.peek().expect("it has a next copy").1);
-            let claim = flight.claim(now, self.outlet.room());
+    /// Sends one group of what is due on a track, from any flights. Says whether there was any.
+    fn send_due(&mut self, track: Track, now: Instant) -> bool {
+        let due_by = if track == Track::Loose { now + LOOSE } else { now };
+        while self.outlet.room() > 0 && self.next_at(track).is_some_and(|at| at <= due_by) {
+            let flight = Arc::clone(&self.flights[track as usize].peek().expect("it has a next copy").1);
+            let claim = flight.claim(track, due_by, self.outlet.room());
             flight.load(claim.clone(), &mut self.outlet);
             if !claim.is_empty() {
                 self.claims.push((flight, claim));
@@ -217,7 +287,7 @@ impl<C: Copies> Worker<C> {
             self.drain.note_sent(left);
         }
         let mut fates = flushed.fates.into_iter();
-        if room == 0 && self.claims.len() == 1 {
+        if room == 0 && self.claims.len() == 1 && track == Track::Exact {
             tally.note_cost((left - now) / GROUP as u32, self.role.copy_ns);
         }
         for (flight, claim) in self.claims.drain(..) {
@@ -253,7 +323,7 @@ impl<C: Copies> Worker<C> {
 
     /// Seals one block, if it is time to. Says whether it was.
     fn seal_ahead(&mut self, now: Instant) -> bool {
-        let Some(next) = self.blocks.peek_mut().filter(|next| next.0 - SEAL_AHEAD <= now) else {
+        let Some(next) = self.blocks.peek_mut().filter(|next| next.0 <= now) else {
             return false;
         };
         let Due(_, (flight, block)) = PeekMut::pop(next);
@@ -262,14 +332,13 @@ impl<C: Copies> Worker<C> {
     }
 
     fn sleep_until(&mut self, wake: Instant) {
-        self.post.asleep_until_ns.store(wake.as_nanos(), Ordering::Relaxed);
+        // Work that is due just after `wake` would find the thread still waking.
+        let awake = if wake == Instant::NEVER { wake } else { wake + 2 * self.role.spin };
+        self.post.asleep_until_ns.store(awake.as_nanos(), Ordering::Relaxed);
         // Either the job is seen here, or whoever queued it sees this thread asleep.
         fence(Ordering::SeqCst);
         if !self.take_jobs() {
-            match wake {
-                Instant::NEVER => std::thread::park(),
-                _ => std::thread::park_timeout(clock::nap(wake - clock::mono())),
-            }
+            self.alarm.sleep_until(wake);
         }
         self.post.asleep_until_ns.store(0, Ordering::Relaxed);
     }

@@ -26,7 +26,7 @@ const BOOKING_PER_LONE_SHARD: Duration = Duration::from_nanos(40);
 /// So much of a shard's longest lead is left for the instant to move by, once the shard is booked.
 const ROOM_TO_MOVE: Duration = Duration::from_millis(2);
 /// A body whose instant has moved by more is booked afresh, up to this often.
-const REBOOKINGS: usize = 4;
+const REBOOKINGS: usize = 12;
 /// With more slots than this for each departure, a burst is sorted by comparing.
 const SLOTS_WORTH_COUNTING: usize = 2;
 

@@ -26,8 +26,8 @@ pub(crate) const LONER_LEAD: Duration = Duration::from_micros(400);
 /// How much of its lead a shard may spend waiting for room on the wire.
 pub(crate) const SLACK: Duration = Duration::from_micros(800);
 /// A shard shows its batch's size, so even on a crowded wire it arrives no sooner than this before the instant. The rest
-/// of 10 ms is for a credit that is a little high.
-pub(crate) const LONGEST_LEAD: Duration = Duration::from_micros(9500);
+/// of 10 ms is for a credit that is a little high, and for a sending thread that has time to send it a little sooner.
+pub(crate) const LONGEST_LEAD: Duration = Duration::from_micros(9200);
 /// A body of this many shards goes with one more to a peer that has no relays. Such bodies come hundreds to the
 /// second, and one lost shard holds all the later ones up until it has been repaired.
 const MANY_SHARDS: usize = 24;
