@@ -1,25 +1,22 @@
-//! Untimed datagrams. The core thread seals them and sends a few itself, and a courier sends the rest. The courier also
-//! seals the shards that this node relays.
+//! Untimed datagrams. The core thread seals them and sends a few itself, and a courier sends the rest.
 //!
-//! The kernel takes several microseconds for each. Passing a shard on to a whole group, or serving a
-//! peer that catches up, would keep the copies that arrive meanwhile from their subscribers.
+//! The kernel takes several microseconds for each. Serving a peer that catches up
+//! would keep the copies that arrive meanwhile from their subscribers.
 
 use std::collections::{HashMap, VecDeque};
 use std::net::SocketAddrV4;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::mpsc::{SyncSender, TrySendError, sync_channel};
+use std::sync::mpsc::{SyncSender, sync_channel};
 use std::thread::JoinHandle;
-use std::time::Duration;
 
 use bytes::Bytes;
 use evencast_proto::wire::Frame;
-use evencast_proto::{Core, Fanout, MAX_DATAGRAM_BYTES, Production};
+use evencast_proto::{Core, MAX_DATAGRAM_BYTES, Production};
 use evencast_store::Log;
-use evencast_sys::host::{SendReport, UdpSocket, clock};
-use evencast_types::{Instant, NodeId};
+use evencast_sys::host::{SendReport, UdpSocket};
+use evencast_types::NodeId;
 
-use crate::sender::{Forwarder, Wire};
 use crate::status::SocketCounters;
 
 /// So few are sent in the time that it takes to wake the courier.
@@ -30,14 +27,6 @@ const MOST_INLINE_WITH_NOTICE: usize = 70;
 const MOST_IN_PARCEL: usize = 128;
 /// With more than this waiting, the core thread waits for the courier.
 const MOST_PARCELS: usize = 256;
-/// A shard that has waited this long is of no use, since its group has fetched the batch. So a volley of them is soon over.
-const LONGEST_FANOUT_WAIT: Duration = Duration::from_millis(50);
-
-enum Errand {
-    Parcel(Parcel),
-    /// With when it was given.
-    Fanout(Instant, Fanout<Production>),
-}
 
 pub enum Untimed {
     Ready { to: SocketAddrV4, bytes: Vec<u8> },
@@ -76,41 +65,28 @@ impl Progress {
         self.sent.fetch_add(report.sent as u64, Ordering::Relaxed);
         self.refused.fetch_add(report.failed as u64, Ordering::Relaxed);
     }
-
-    fn note_dropped(&self, fanout: &Fanout<Production>) {
-        self.refused.fetch_add(fanout.peers().len() as u64, Ordering::Relaxed);
-    }
 }
 
 struct Courier {
-    errands: SyncSender<Errand>,
+    parcels: SyncSender<Parcel>,
     thread: JoinHandle<()>,
 }
 
 impl Courier {
-    fn start(wire: &Arc<Wire>, progress: Arc<Progress>) -> std::io::Result<Self> {
-        let (socket, (errands, inbox)) = (wire.socket.sending_twin()?, sync_channel(MOST_PARCELS));
-        let mut forwarder = Forwarder::new(Arc::clone(wire))?;
+    fn start(socket: &UdpSocket, progress: Arc<Progress>) -> std::io::Result<Self> {
+        let (socket, (parcels, inbox)) = (socket.sending_twin()?, sync_channel::<Parcel>(MOST_PARCELS));
         let thread = std::thread::Builder::new().name("evencast-courier".into()).spawn(move || {
-            for errand in inbox {
-                match errand {
-                    Errand::Parcel(parcel) => {
-                        progress.note(parcel.send(&socket));
-                        progress.parcels.fetch_add(1, Ordering::Release);
-                    }
-                    Errand::Fanout(given, fanout) if clock::mono() > given + LONGEST_FANOUT_WAIT => {
-                        progress.note_dropped(&fanout)
-                    }
-                    Errand::Fanout(_, fanout) => progress.note(forwarder.send(fanout)),
-                }
+            for parcel in inbox {
+                progress.note(parcel.send(&socket));
+                progress.parcels.fetch_add(1, Ordering::Release);
             }
         })?;
-        Ok(Self { errands, thread })
+        Ok(Self { parcels, thread })
     }
 }
 
+#[derive(Default)]
 pub struct Outbox {
-    wire: Arc<Wire>,
     waiting: VecDeque<Untimed>,
     /// It starts with the first large parcel. While it cannot, the core thread sends everything.
     courier: Option<Courier>,
@@ -121,29 +97,8 @@ pub struct Outbox {
 }
 
 impl Outbox {
-    pub fn new(wire: Arc<Wire>) -> Self {
-        let (waiting, courier, progress, given, owed) = Default::default();
-        Self { wire, waiting, courier, progress, given, owed }
-    }
-
-    /// Gives the courier the shards that the core has to relay. With no courier they stay among the core's outputs.
-    pub fn relay(&mut self, core: &mut Core<Production, Log>) {
-        while core.has_fanout() && self.start_courier() {
-            let (Some(courier), Some(fanout)) = (&self.courier, core.poll_fanout()) else { return };
-            if let Err(TrySendError::Full(Errand::Fanout(_, fanout))) =
-                courier.errands.try_send(Errand::Fanout(clock::mono(), fanout))
-            {
-                self.progress.note_dropped(&fanout);
-            }
-        }
-    }
-
-    /// False if there is none, and none can be had.
-    fn start_courier(&mut self) -> bool {
-        if self.courier.is_none() {
-            self.courier = Courier::start(&self.wire, Arc::clone(&self.progress)).ok();
-        }
-        self.courier.is_some()
+    pub fn new() -> Self {
+        Self::default()
     }
 
     pub fn push(&mut self, datagram: Untimed) {
@@ -191,17 +146,14 @@ impl Outbox {
         let is_owed = |(to, _): &(SocketAddrV4, usize)| self.owed.get(to).is_some_and(|&given| given > done);
         let most = if parcel.has_notice { MOST_INLINE_WITH_NOTICE } else { MOST_INLINE };
         let is_inline = parcel.labels.len() <= most && !parcel.labels.iter().any(is_owed);
-        if !is_inline {
-            self.start_courier();
+        if !is_inline && self.courier.is_none() {
+            self.courier = Courier::start(socket, Arc::clone(&self.progress)).ok();
         }
         match self.courier.as_ref().filter(|_| !is_inline) {
             Some(courier) => {
                 self.given += 1;
                 self.owed.extend(parcel.labels.iter().map(|&(to, _)| (to, self.given)));
-                courier
-                    .errands
-                    .send(Errand::Parcel(parcel))
-                    .expect("the courier lives as long as its channel");
+                courier.parcels.send(parcel).expect("the courier lives as long as its channel");
             }
             None => self.progress.note(parcel.send(socket)),
         }
@@ -210,8 +162,8 @@ impl Outbox {
 
 impl Drop for Outbox {
     fn drop(&mut self) {
-        if let Some(Courier { errands, thread }) = self.courier.take() {
-            drop(errands);
+        if let Some(Courier { parcels, thread }) = self.courier.take() {
+            drop(parcels);
             let _ = thread.join();
         }
     }

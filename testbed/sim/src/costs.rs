@@ -29,7 +29,7 @@ pub struct Costs {
     pub receive_ns: u32,
     /// Sending a probe or an untimed datagram.
     pub untimed_ns: u32,
-    /// Relaying a shard: what the core's thread pays once, and the courier for each datagram.
+    /// Relaying a shard: what the core's thread pays once, and a forwarder for each datagram.
     pub fanout_ns: u32,
     pub forward_ns: u32,
     /// Checking a batch, logging it and writing it to a subscriber.

@@ -15,6 +15,8 @@ use crate::world::World;
 
 /// The IPv4 and UDP headers.
 pub(crate) const HEADER_BYTES: usize = 28;
+/// As in the daemon.
+const MOST_FORWARDERS: u32 = 4;
 /// The daemon counts the work of its sending threads in slots this long.
 const SLOT_NS: u64 = 32_768;
 /// A thread with nothing to send for longer than this goes to sleep.
@@ -62,8 +64,8 @@ pub(crate) struct Sender<S: Suite> {
     /// A thread that a stall caught in a wave, the wave's time, and how many more it has in hand.
     caught: Option<(usize, u64, u32)>,
     link: Wire,
-    /// When the thread that sends relayed shards is free.
-    pub courier_ns: u64,
+    /// When each thread that sends relayed shards is free.
+    pub forwarders_ns: Vec<u64>,
 }
 
 impl<S: Suite> Sender<S> {
@@ -79,7 +81,7 @@ impl<S: Suite> Sender<S> {
             crew: 1,
             caught: None,
             link: Wire::default(),
-            courier_ns: 0,
+            forwarders_ns: vec![0; threads.min(MOST_FORWARDERS) as usize],
         }
     }
 

@@ -50,18 +50,20 @@ impl<S: Suite> Sender<S> {
         }
     }
 
-    /// The core's thread numbers its datagrams and wakes the courier, which seals and sends them.
+    /// The core's thread numbers its datagrams and wakes a forwarder, which seals and sends them.
     pub fn send_fanout(&mut self, machine: &mut Machine, fanout: &Fanout<S>, step: &mut Step<S>) {
         let (world, costs) = (step.world, &step.world.costs);
         machine.work(costs.fanout_ns);
-        self.courier_ns = self.courier_ns.max(machine.core_ns() + u64::from(costs.wake_ns));
+        let threads = self.forwarders_ns.iter().copied().zip(0..);
+        let (free_ns, thread) = threads.min().expect("a node has a sending thread");
+        let mut done_ns = free_ns.max(machine.core_ns() + u64::from(costs.wake_ns));
         for (place, peer) in fanout.peers().enumerate() {
             let mut datagram = [0; MAX_DATAGRAM_BYTES];
             let (to, length) = fanout.seal(place, &mut datagram);
             machine.count_sent(length + HEADER_BYTES);
-            self.courier_ns += u64::from(costs.forward_ns) * u64::from(machine.slowdown);
+            done_ns += u64::from(costs.forward_ns) * u64::from(machine.slowdown);
             if let Some(queued_ns) = self.send_untimed(world, machine.now_ns, length) {
-                let left_ns = self.courier_ns.max(machine.now_ns + queued_ns);
+                let left_ns = done_ns.max(machine.now_ns + queued_ns);
                 let key = mix(step.key(left_ns, &[]), length as u64);
                 step.send_datagram(
                     &mut machine.origin,
@@ -73,6 +75,7 @@ impl<S: Suite> Sender<S> {
                 );
             }
         }
+        self.forwarders_ns[thread] = done_ns;
     }
 
     /// `signed` is the burst's batch.

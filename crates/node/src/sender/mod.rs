@@ -8,7 +8,7 @@ mod copies;
 mod crew;
 mod drain;
 mod flight;
-mod forwarder;
+mod forwarders;
 mod outlet;
 mod tally;
 #[cfg(test)]
@@ -28,7 +28,7 @@ use evencast_sys::host::{LinkSocket, clock};
 use copies::Copies;
 use crew::{Crew, Rota};
 use flight::Flight;
-pub use forwarder::Forwarder;
+pub use forwarders::Forwarders;
 use outlet::Outlet;
 pub use outlet::{LinkTable, Queue, Wire};
 pub use tally::{LATENESS_BOUNDS_US, Lateness, SenderCounters};

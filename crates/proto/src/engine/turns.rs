@@ -33,6 +33,8 @@ pub(super) fn is_of_the_flow(frame: &Frame<'_>) -> bool {
             | Frame::Shard { .. }
             | Frame::Relay { .. }
             | Frame::Spare { .. }
+            | Frame::WideRelay { .. }
+            | Frame::WideSpare { .. }
             | Frame::Digest { .. }
     )
 }

@@ -44,6 +44,7 @@ pub(crate) struct Body {
     pub with_spares: bool,
     pub with_insured: bool,
     pub with_extra_shard: bool,
+    pub is_held: bool,
     /// The publisher has too much flow to send everyone everything.
     pub is_busy: bool,
 }
@@ -171,7 +172,7 @@ impl<S: Suite> Booking<S> {
 
     /// Returns the shards at their ideal times.
     fn deal(&mut self, body: &Body) -> Vec<Departure> {
-        let Body { batch, key, groups, with_spares, with_insured, with_extra_shard, .. } = body;
+        let Body { batch, key, groups, with_spares, with_insured, with_extra_shard, is_held, .. } = body;
         let Self { burst, audience, costs, rng, booked, .. } = self;
         let deal = Deal {
             groups: groups.as_deref(),
@@ -181,6 +182,7 @@ impl<S: Suite> Booking<S> {
             with_spares: *with_spares,
             with_insured: *with_insured,
             with_extra_shard: *with_extra_shard,
+            is_held: *is_held,
         };
         let Dealt { departures, to_relays } = booked.dealer.deal(deal, rng, burst);
         // The more there is to lay out, the later the first of it can leave.

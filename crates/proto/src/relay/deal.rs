@@ -19,7 +19,11 @@ use crate::wire::{BodyKey, Frame, Lane, Shard, Watch};
 
 /// How long before the instant a shard reaches its relay. It covers the relay's work and its hop.
 pub(crate) const BODY_LEAD: Duration = Duration::from_millis(3);
-/// The same for a group with guests, beyond the way out to them.
+/// A large body is likely to be one of many, which wait for each other at the relays. Where that adds no delay, it goes
+/// this much sooner for each shard that it needs, as far as the second lead.
+const LEAD_PER_SHARD: Duration = Duration::from_micros(100);
+const HEAVY_LEAD: Duration = Duration::from_millis(6);
+/// The usual lead for a group with guests, beyond the way out to them.
 pub(crate) const GUEST_LEAD: Duration = Duration::from_micros(2200);
 /// The least lead for a peer that has no relays.
 pub(crate) const LONER_LEAD: Duration = Duration::from_micros(400);
@@ -49,6 +53,8 @@ pub(crate) struct Deal<'a> {
     pub with_insured: bool,
     /// A peer with no relays gets one shard more than it needs.
     pub with_extra_shard: bool,
+    /// The batch waits for the venue-wide hold anyway.
+    pub is_held: bool,
 }
 
 pub(crate) struct Dealt {
@@ -62,7 +68,8 @@ impl Dealer {
     /// Gives each group its own set of shards, each through a member drawn by lot, and each peer that has
     /// no relays the plain body. Adds the payloads to `burst`.
     pub fn deal<S: Suite>(&mut self, deal: Deal<'_>, rng: &mut ChaCha8Rng, burst: &mut Burst<S>) -> Dealt {
-        let Deal { groups, audience, batch, key, with_spares, with_insured, with_extra_shard } = deal;
+        let Deal { groups, audience, batch, key, with_spares, with_insured, with_extra_shard, is_held } =
+            deal;
         let is_bypassed = |id: NodeId| groups.is_some_and(|groups| groups.is_bypassed[id.index()]);
         let (groups, loners) = groups.map_or((&[][..], &audience.peers), |it| {
             (&it.all, if with_insured { &it.alone_or_insured } else { &it.alone })
@@ -111,11 +118,14 @@ impl Dealer {
         let mut holders: Vec<NodeId> = Vec::new();
         for (group, place) in groups.iter().zip(0..) {
             let (pushed, total) = (shape.for_group(group.relays).total, dealt(group.relays).total);
-            let ((hosts, guests), lead) = (group.members.split_at(group.relays), group.lead());
+            let wanted = if is_held { LEAD_PER_SHARD * shape.needed as u32 } else { Duration::ZERO };
+            let sooner = wanted.min(HEAVY_LEAD.saturating_sub(group.lead()));
+            let ((hosts, guests), lead) = (group.members.split_at(group.relays), group.lead() + sooner);
             let hands =
                 [(hosts, 0..total, Duration::ZERO), (guests, total..all_dealt(group).total, group.reach)];
             for (among, indices, reach) in hands {
-                let wait_us = (RELAYING_TIME + group.longer_passing() + reach).as_micros() as u16;
+                let wait_us =
+                    (RELAYING_TIME + group.longer_passing() + sooner / 2 + reach).as_micros() as u16;
                 holders.clear();
                 holders.extend(among.choose_multiple(rng, indices.len()));
                 for (index, &holder) in indices.zip(holders.iter().cycle()) {
