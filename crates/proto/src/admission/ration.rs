@@ -33,6 +33,10 @@ const TICK: Duration = Duration::from_millis(50);
 /// A longer gap between ticks is a pause, which says nothing of the flow.
 const LONGEST_TICK: Duration = Duration::from_millis(250);
 const FLOW_MEMORY: Duration = Duration::from_secs(1);
+/// No ration asks for less than the least part of what got through. So once the flow over about this long is below that,
+/// its cause has gone, and publishers may at once send up to the second part of what got through.
+const RECENT: Duration = Duration::from_millis(100);
+const SAFE_PART: f32 = 0.5;
 const KEPT_AT_ONSET: f32 = 0.2;
 /// Any host can take this many small batches a second. If it is slow with fewer, a ration would not help it.
 const FEWEST_BATCHES: f32 = 25.0;
@@ -54,6 +58,10 @@ pub(crate) struct Rationer {
     /// The seconds over which the flows were counted.
     span: f32,
     ticked: Instant,
+    /// The work since the last tick, its recent rate, and the rate that got through when the host was last overloaded.
+    fresh_us: f32,
+    recent_rate: f32,
+    strained_rate: f32,
     /// Batches that have been read since the clock was last seen, and when each arrived.
     unjudged: Vec<(NodeId, Instant)>,
     /// The mean wait of the last group of batches, and when it was read.
@@ -95,6 +103,7 @@ impl Rationer {
         self.flows.reserve_exact((publisher.index() + 1).saturating_sub(self.flows.len()));
         self.flows.resize(self.flows.len().max(publisher.index() + 1), Flow::default());
         self.flows[publisher.index()].work_us += micros(cost::of_batch(batch_bytes));
+        self.fresh_us += micros(cost::of_batch(batch_bytes));
         self.unjudged.push((publisher, arrived));
     }
 
@@ -102,6 +111,7 @@ impl Rationer {
     /// free again, so a ration that left it out would bite only afterwards.
     pub fn handle_repaired(&mut self, batch_bytes: usize) {
         self.repaired_us += micros(cost::of_batch(batch_bytes));
+        self.fresh_us += micros(cost::of_batch(batch_bytes));
     }
 
     /// Call it after each group of datagrams.
@@ -144,6 +154,8 @@ impl Rationer {
     fn tick(&mut self, now: Instant) {
         let passed = (now - std::mem::replace(&mut self.ticked, now)).min(LONGEST_TICK);
         self.span += passed.as_secs_f32();
+        let recent_us = self.recent_rate * RECENT.as_secs_f32() + std::mem::take(&mut self.fresh_us);
+        self.recent_rate = recent_us / (RECENT + passed).as_secs_f32();
         self.tape.handle_flow(now, || self.flows.iter().map(|flow| flow.work_us).sum::<f32>() / self.span);
         self.ranked.clear();
         if self.strained > Instant::ZERO && now < self.strained + LIFTED_AFTER {
@@ -159,6 +171,9 @@ impl Rationer {
             let mut sums = (0.0, 0.0);
             for it in &mut self.ranked {
                 (it.before, sums) = (sums, (sums.0 + it.rate * it.share, sums.1 + it.share));
+            }
+            if self.strained + passed >= now {
+                self.strained_rate = sums.0;
             }
         }
         self.fade(1.0 - passed.div_duration_f32(FLOW_MEMORY));
@@ -185,6 +200,12 @@ impl Rationer {
         let (total, least) = (busiest * share + before.0, FEWEST_BATCHES * micros(cost::of_batch(0)));
         if total < least / 2.0 {
             return Ration::UNLIMITED;
+        }
+        if self.strain == 0.0 && self.recent_rate < LEAST_PART * self.strained_rate {
+            return Ration(
+                (busiest * own_share * SAFE_PART * self.strained_rate / self.recent_rate.max(least))
+                    .max(least) as u32,
+            );
         }
         let wait_us = self.flows.get(publisher.index()).map_or(0, |flow| flow.wait_us);
         let doublings = (wait_us as f32 / micros(TARGET_WAIT)).log2();
@@ -295,6 +316,18 @@ mod tests {
             }
             assert_eq!(rationer.ration(NodeId(2)), Ration::UNLIMITED);
         }
+    }
+
+    #[test]
+    fn a_ration_ends_with_the_burst_that_caused_it() {
+        let mut rationer = Rationer::default();
+        for ms in 5000..5400 {
+            (3..23).for_each(|id| rationer.handle_batch(at(ms - 200), NodeId(id), 0));
+            play(&mut rationer, ms..ms + 1, 200);
+        }
+        assert!(rationer.ration(NodeId(2)).0 / BATCH_US < 500);
+        play(&mut rationer, 5400..5900, 0);
+        assert!(rationer.ration(NodeId(2)).0 / BATCH_US > 2000, "twice what it sends");
     }
 
     #[test]

@@ -23,9 +23,10 @@ const BURST: Duration = cost::of_batch(0).saturating_mul(BURST_BATCHES);
 const BURST_SPAN: Duration = Duration::from_millis(750);
 const LEAST_BURST: Duration = cost::of_batch(0);
 /// Assessors' words swing, and every publisher's flow would swing with them. So the ration in force follows them in this
-/// time, but is never more than so many times what they say.
+/// time, but is never more than so many times what they say, nor less than the part.
 const FOLLOWS_IN: Duration = Duration::from_millis(700);
 const MOST_ABOVE: f32 = 1.3;
+const MOST_BELOW: f32 = 0.4;
 /// It rises by at most the first part in a second, or by up to the second if they allow several times as much.
 const MOST_RISE: [f32; 2] = [0.35, 1.0];
 /// An assessor that is far behind counts as if it gave at least this part of what the deciding one does.
@@ -168,7 +169,7 @@ fn follow(before: f32, set: f32, passed: Duration) -> f32 {
     let [gentle, quick] = MOST_RISE;
     let rise = (gentle * (set / before - 1.0)).clamp(gentle, quick);
     let smoothed = set + (before - set) * (-passed.div_duration_f32(FOLLOWS_IN)).exp();
-    smoothed.min(before * (1.0 + rise * passed.as_secs_f32())).min(set * MOST_ABOVE)
+    smoothed.min(before * (1.0 + rise * passed.as_secs_f32())).clamp(set * MOST_BELOW, set * MOST_ABOVE)
 }
 
 /// At a ration that a third of the venue can just take, the rest of that `third` would fall behind without end. So
