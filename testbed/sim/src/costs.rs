@@ -29,7 +29,7 @@ pub struct Costs {
     pub receive_ns: u32,
     /// Sending a probe or an untimed datagram.
     pub untimed_ns: u32,
-    /// Relaying a shard: what the core's thread pays once, and a forwarder for each datagram.
+    /// Relaying a shard: what the core's thread pays to wake a forwarder, and that one for each datagram.
     pub fanout_ns: u32,
     pub forward_ns: u32,
     /// Checking a batch, logging it and writing it to a subscriber.
@@ -74,7 +74,7 @@ impl Costs {
             hello_ns: 130_000,
             receive_ns: 9000,
             untimed_ns: 1550,
-            fanout_ns: 20_000,
+            fanout_ns: 10_000,
             forward_ns: 4500,
             check_batch_ns: 15_000,
             helped_speed: if threads > 1 { 2 } else { 1 },
