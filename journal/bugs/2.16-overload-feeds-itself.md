@@ -53,6 +53,8 @@ in the first 5 s and 0.23 s in the next, on six seeds. The tester's fifty daemon
 One simulated run of 4,000 nodes, with bursts and the death of the busiest, once had a head start of 817 ms at p99. I found no record of its seed or options. `--scenario bursts-and-faults --estimator direct-ping --colluders 0` on seed 9601 gave 201 us at p99 over 60,666 orders, and no copy was missing.
 Only the 0.3 s after the burst from all stood out, with 64 ms. Nodes were then 113 ms behind at p99, and repairs took 292 ms at p99 over the run. That fits [lost copies that are repaired through backlogs](../bursts.md#what-is-left), but does not prove that the 817 ms had that cause.
 
+That cause [has since been mended](../chains-in-a-burst.md), and a ration now ends with a burst.
+
 ## State
 
 [The old workload](../the-old-workload.md) was run again on real daemons.
