@@ -25,7 +25,7 @@ for number in range(int(sys.argv[2])):
 """
 
 
-@pytest.mark.parametrize(("count", "end"), [(50, "os._exit(0)"), (500, "")])
+@pytest.mark.parametrize(("count", "end"), [(200, "os._exit(0)"), (1000, "")])
 def test_a_short_burst_is_written_at_once_and_a_long_one_before_the_program_ends(count, end):
     source = {"PYTHONPATH": str(Path(evencast.__file__).parents[1])}
     with stand_in() as node:

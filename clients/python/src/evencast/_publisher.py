@@ -40,7 +40,7 @@ _MAX_EXPIRY_S = 86_400.0
 # A caller waits until its order is written, since a caller that went on computing would keep the interpreter,
 # and so the order, for milliseconds. That takes two changes of thread. So beyond a burst of this many,
 # callers wait only once in each period of their own running. See `journal/speed-of-python.md`.
-_HAND_OFF_BURST, _HAND_OFF_PERIOD_S = 64, 0.0005
+_HAND_OFF_BURST, _HAND_OFF_PERIOD_S = 256, 0.0005
 _LAST_HAND_OFF_S = 1.0
 # Each call of `os.urandom` lets go of the interpreter, so one serves many ids.
 _RANDOMS = struct.Struct("512Q")
