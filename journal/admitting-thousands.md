@@ -45,6 +45,8 @@ Half of the wider prefixes end at the true broadcast address, which no probe can
 
 Both reviews object to some true facts: up to 11 objections among 1,800 sites, of which up to 4 were contradictions. We reviewed such sites again by themselves, and all but one kind came back in the full review too. That kind was a busy router that seemed foreign to eight hosts of one venue. The sweep now passes over a router that is foreign to under a quarter of its hosts, but that venue still has four false contradictions. A second, full review of each objection is not built: it would cost up to 150 s, and clear only those.
 
+Apart from probing, `four_thousand_requests_make_one_roster` runs every command from the provider's signature to the signed roster. That took 114 s in all, with a debug build on a crowded machine. No real network of that size has been reviewed.
+
 The simulator still admits its venues by the full review, so that its other figures stay comparable.
 
 ## An admission that waits

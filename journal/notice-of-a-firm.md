@@ -32,3 +32,7 @@ A roster gives notice if it names wire 5 or later, so every clerk decides alike 
 
 - A node that is put out of a firm can write for it 3 s longer. Removing or revoking the node is not delayed.
 - A clerk needs each new roster before it votes for the first block that has it. It used to need one only if a writer was open.
+
+## A rolling upgrade
+
+We rolled four real nodes from 475c4788, with a writer at each. The firms changed three times while two nodes ran each release, once between the roster that names wire 5 and its block, and once after. All four nodes had the same 855 blocks. That was one run, by hand.

@@ -76,6 +76,18 @@ def test_every_reader_is_told_the_same_of_the_members_wherever_it_starts() -> No
             evencast.fetch_roster(7, archive)
 
 
+def test_a_members_own_change_of_key_is_told_apart_from_a_revocation() -> None:
+    venue = Venue(2)
+    venue.run("venue found")
+    with venue, Tape(venue.unix(0), start=0) as tape:
+        next(iter(tape))
+        venue.run("venue rekey --config 1.toml")
+        [request] = venue.directory.glob("*.request")
+        venue.run(f"venue requests {request.name}")
+        *_, block = read_until(tape, lambda it: it.changes)
+        assert block.changes == [MemberChange(venue.ids[1], ChangeKind.REKEYED, venue.ids[1])]
+
+
 def test_a_reader_starts_at_a_time_and_gets_only_its_markets() -> None:
     with Venue(1) as venue, Tape(venue.unix(0), start=0) as tape, Publisher(venue.unix(0)) as publisher:
         for order in b"BTC 1", b"ETH 2", b"BTC 3", b"SOL 4", b"B":
