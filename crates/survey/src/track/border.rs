@@ -41,6 +41,8 @@ pub(super) enum Grounds {
     /// Its uplink has [grown](super::trunk). This much of the round trip to its parent is known to be no queue.
     Growth {
         calm: Micros,
+        /// That round trip before it grew.
+        was: Micros,
     },
 }
 
@@ -149,11 +151,14 @@ impl Tracker {
         }
     }
 
-    /// Goes back to this node's own uplink if the tenant has left or moved, and looks at the others again.
+    /// Goes back to this node's own uplink if the tenant has left or moved, or the link that grew is quick again, and
+    /// looks at the others again.
     pub(super) fn review_border(&mut self, now: Instant) {
         let is_gone =
             |it: Border| it.tenant().is_some_and(|id| self.seat_of(id).is_none_or(|seat| seat.0 != it.depth));
-        if self.uplink.border.is_some_and(is_gone) {
+        let is_gone = self.uplink.border.is_some_and(is_gone);
+        let growth = self.uplink.growth(now);
+        if self.uplink.trunk.pardons(now, growth) || is_gone {
             self.subnets.values_mut().for_each(|subnet| subnet.looks = Looks::default());
             self.set_border(now, None);
         }

@@ -19,6 +19,9 @@ use super::volley::Aim;
 const LEAST_GROWTH: Micros = Micros(2000);
 /// Between two traces, and in sweeps. Linux makes one error a second, and surveys need most of those.
 const REST: (Duration, u32) = (Duration::from_secs(4), 3);
+/// A link that has grown is still checked for this long once it is quick again. That doubles each time, up to this many
+/// times, since a queue that comes back pays until two traces have met it.
+const PROBATION: (Duration, u8) = (Duration::from_secs(30), 10);
 
 #[derive(Default)]
 pub(super) struct Trunk {
@@ -29,8 +32,22 @@ pub(super) struct Trunk {
     /// What the last trace showed.
     suspected: Option<Border>,
     trace_at: Instant,
+    /// Since when the link that had grown has been quick again, and how many such links have been let go.
+    quick_since: Option<Instant>,
+    pardons: u8,
     /// The least credit of a listed member, where the roster cannot say how that lies to this node.
     pub nearest_listed: Option<Duration>,
+}
+
+impl Trunk {
+    /// Whether a link that had grown, and now adds `excess`, need no longer be checked.
+    pub fn pardons(&mut self, now: Instant, excess: Option<Micros>) -> bool {
+        let is_quick = excess.is_some_and(|it| it < LEAST_GROWTH);
+        self.quick_since = is_quick.then(|| self.quick_since.unwrap_or(now));
+        let is_over = self.quick_since.take_if(|since| now >= *since + PROBATION.0 * (1 << self.pardons));
+        self.pardons = PROBATION.1.min(self.pardons + u8::from(is_over.is_some()));
+        is_over.is_some()
+    }
 }
 
 impl Tracker {
@@ -65,21 +82,27 @@ impl Tracker {
     }
 
     pub(super) fn handle_trunk(&mut self, now: Instant, replies: &[(Query, Option<Heard>)]) {
-        let own_link = self.uplink.unproven_link();
-        let mut grown = None;
+        // A link that is checked already delays every hop past it.
+        let known = self.uplink.growth(now).unwrap_or_default().max(Micros::ZERO);
+        let own_link = self.uplink.unproven_link() - known;
+        let mut grown: Option<(Border, Micros)> = None;
         for (depth, heard) in replies.iter().filter_map(|it| Some((it.0.ttl, it.1.filter(Heard::expired)?))) {
             let hop = self.uplink.trunk.hops.entry(depth).or_insert((heard.from, heard.rtt));
             *hop = (heard.from, if hop.0 == heard.from { hop.1.min(heard.rtt) } else { heard.rtt });
-            let grounds = Grounds::Growth { calm: hop.1 - own_link };
+            let grounds = Grounds::Growth { calm: hop.1 - own_link, was: hop.1 };
             let border = (!heard.from.is_private()).then_some(Border {
                 grounds,
                 depth: depth - 1,
                 parent: heard.from,
             });
-            // A router that has only turned slow delays no hop after it.
-            grown = grown.or(border).filter(|_| heard.rtt > hop.1 + LEAST_GROWTH);
+            grown = match heard.rtt > hop.1 + known + LEAST_GROWTH {
+                true => grown.or(border.zip(Some(heard.rtt))),
+                // A host can pose as a hop that has not grown, but cannot answer through a queue sooner than the router
+                // at its end. Only such an answer shows that the router has merely turned slow.
+                false => grown.filter(|&(_, rtt)| heard.rtt + Micros::NOISE >= rtt),
+            };
         }
-        let grown = grown.filter(|_| self.uplink.queue(now) == Micros::ZERO);
+        let grown = grown.map(|it| it.0).filter(|_| self.uplink.queue(now) == Micros::ZERO);
         let earlier = std::mem::replace(&mut self.uplink.trunk.suspected, grown);
         match grown {
             Some(border) if earlier.is_some_and(|it| it.parent == border.parent) => self.try_ways_out(border),

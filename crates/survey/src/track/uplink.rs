@@ -13,7 +13,7 @@ use evencast_distance::{Micros, Ttl};
 use evencast_types::{Instant, LATE_AFTER, NodeId};
 use rand::Rng;
 
-use super::border::{Border, Grounds};
+use super::border::{Border, Grounds, IN_SITE};
 use super::ebb::Ebb;
 use super::scouts::NEWS;
 use super::standing::NEXT_DOOR;
@@ -132,13 +132,15 @@ impl Uplink {
     /// A peer that is credited no more than this is taken to be on this side of the link.
     fn inside(&self) -> Micros {
         let link_end = self.border.and(self.hop).map(|it| it.least - Micros::NOISE);
-        link_end.into_iter().fold(NEXT_DOOR, Micros::max)
+        // Nothing says where the members hang whose nearness had the way traced.
+        let has_grown = self.border.is_some_and(|it| matches!(it.grounds, Grounds::Growth { .. }));
+        link_end.into_iter().fold(if has_grown { IN_SITE } else { NEXT_DOOR }, Micros::max)
     }
 
     /// The part of the round trip to the far end of the link that is known to be no queue, since the way has been that long.
     fn calm(&self) -> Micros {
         match self.border {
-            Some(Border { grounds: Grounds::Growth { calm }, .. }) => calm,
+            Some(Border { grounds: Grounds::Growth { calm, .. }, .. }) => calm,
             _ => Micros::ZERO,
         }
     }
@@ -146,6 +148,12 @@ impl Uplink {
     /// The rest of that round trip.
     pub(super) fn unproven_link(&self) -> Micros {
         self.hop.map_or(Micros::ZERO, |it| it.least - self.calm())
+    }
+
+    /// What a link that is checked for having grown adds now, with any queue that is remembered.
+    pub(super) fn growth(&self, now: Instant) -> Option<Micros> {
+        let Grounds::Growth { was, .. } = self.border?.grounds else { return None };
+        Some(self.hop?.least - was + self.queue(now))
     }
 
     pub(super) fn demand_check(&mut self) {

@@ -93,6 +93,32 @@ fn nor_does_a_listed_one_on_an_unlisted_senders_orders() {
     assert!(gain_us < 500, "{gain_us} us");
 }
 
+/// A link that has grown looks like a queue. A queue that comes back must then stay away for twice as long.
+#[test]
+fn a_link_that_has_grown_is_checked_only_until_it_has_long_been_quick_again() {
+    let mut network = harness::network(Profile::CLEAN, MEMBERS - 2, 1);
+    let (sender, [_, border, _]) = add_site(&mut network, Duration::ZERO);
+    let subnet = network.add_subnet(border);
+    let tenant = network.add_host(subnet, 150_000).unwrap();
+    let mut venue = started(network, |network| {
+        roster(network, |site, is_tenant| {
+            Some(PrefixNote { gateway: site.gateway.filter(|_| is_tenant), ..site })
+        })
+    });
+    let mut margin_ms = |up_ms: u32, for_s| {
+        venue.network.apply(&Change::Queue { router: border, up_ns: up_ms * 1_000_000, down_ns: 0 });
+        venue.input(sender.index(), |node, now| node.handle_demand(now));
+        venue.run(seconds(for_s));
+        let node = venue.node(sender.index());
+        (node.margin(NodeId(0)) - node.margin(NodeId(tenant.0 as u16))).as_millis()
+    };
+    // The other half of a queue that stands is in the outsider's credit.
+    assert_eq!([margin_ms(0, 20), margin_ms(20, 20), margin_ms(0, 10)], [0, 9, 0]);
+    assert!(margin_ms(20, 3) >= 19, "a queue that came back was not met at once");
+    assert_eq!([margin_ms(0, 120), margin_ms(20, 3), margin_ms(20, 20), margin_ms(0, 45)], [0, 0, 9, 0]);
+    assert!(margin_ms(20, 3) >= 19, "the second wait was no longer than the first");
+}
+
 #[test]
 #[should_panic(expected = "open bug 31.9")]
 fn nor_does_it_by_a_queue_from_before_the_senders_start() {

@@ -56,3 +56,39 @@ fn a_border_holds_through_silence_and_until_the_ways_out_leave_it() {
     bench.run(70);
     assert_eq!(margin_ms(&bench), 0);
 }
+
+/// Which router is tried as the far end of a link that has grown. Each trace begins at the third hop.
+fn suspect_after(traces: [[Hop; 3]; 3]) -> Option<Ipv4Addr> {
+    let Bench { mut tracker, now, .. } = Bench::new(Some(GATEWAY), false, 0);
+    let reply = |((router, ms), depth): (Hop, u8)| {
+        let heard = Heard {
+            from: address(router),
+            kind: ReplyKind::Expired,
+            rtt: Micros(ms * 2000 + 50),
+            hops_back: depth - 1,
+            serial: None,
+            depth: Some(Ttl(depth)),
+        };
+        (Query::closed_port(MEMBER, 0).at(Ttl(depth)), Some(heard))
+    };
+    for trace in traces {
+        tracker.probes.clear();
+        tracker.handle_trunk(now, &Vec::from_iter(trace.into_iter().zip(3..).map(reply)));
+    }
+    tracker.probes.front().map(|it| *it.0.to.ip())
+}
+
+#[test]
+fn a_host_that_poses_as_the_last_hop_hides_no_queue() {
+    let calm = |last| [(3, 0), (4, 1), last];
+    let queued = |last| [(3, 14), (4, 15), last];
+    let by_turns = [calm((50, 30)), queued((51, 44)), queued((50, 44))];
+    let late_until_the_queue = [calm((50, 44)), queued((50, 44)), queued((50, 44))];
+    assert_eq!([by_turns, late_until_the_queue].map(suspect_after), [Some(address(3)); 2]);
+}
+
+#[test]
+fn a_router_that_answers_later_than_the_next_has_only_turned_slow() {
+    let slow = [(3, 14), (4, 1), (5, 30)];
+    assert_eq!(suspect_after([[(3, 0), (4, 1), (5, 30)], slow, slow]), None);
+}
