@@ -7,6 +7,9 @@ A bundle such as `host-only` deals its forms out, so each has few players, and a
 Every run is `evencast sim run` of a listed venue, with the options after `--`. Measuring begins once the venue has
 settled, or after --start-limit. A late attack begins a second later. A result that is already in the directory is
 kept, so use a new one for each build, venue and seed.
+
+It fails, and names the forms, if a copy goes missing, if the early side is over 300 us once --seen-after has passed, or
+if some honest node takes no orders within 60 s of the start.
 """
 
 import argparse
@@ -21,6 +24,8 @@ from typing import Any
 VENUE = "sim run --vouch all --pin-subnets --no-twin --cipher stand-in"
 LATE_START_S = 1
 MOST_EARLY_US = 300
+# The most that each of these figures may be.
+TARGETS = {"later us": MOST_EARLY_US, "all take s": 60, "missing": 0}
 # Each column's heading, and what it means.
 COLUMNS = {
     "early us": "the early side at p99, of the orders until --seen-after has passed",
@@ -124,6 +129,11 @@ def main() -> None:
     parser.add_argument("out", type=Path)
     parser.add_argument("--program", help="another build, to simulate with")
     parser.add_argument("--attack", default="host-only", help="whose forms to play")
+    parser.add_argument(
+        "--begin",
+        choices=["before", "after"],
+        help="only before the start, or only after it",
+    )
     parser.add_argument("--start-limit", type=int, default=90, help="virtual seconds")
     parser.add_argument(
         "--seen-after",
@@ -155,10 +165,9 @@ def main() -> None:
         options.attack,
     ]
     forms = subprocess.check_output(listing, text=True).split()
-    attacks = [
-        "none",
-        *(form + start for form in forms for start in ("", f":start={LATE_START_S}s")),
-    ]
+    starts = {"before": "", "after": f":start={LATE_START_S}s"}
+    chosen = [it for name, it in starts.items() if options.begin in (None, name)]
+    attacks = ["none", *(form + start for form in forms for start in chosen)]
     with ThreadPoolExecutor(options.jobs) as pool:
         rows = dict(
             zip(
@@ -187,7 +196,14 @@ def main() -> None:
             (row[name], attack) for attack, row in rows.items() if row and name in row
         ]:
             print(f"worst {name}: {cell(max(known)[0])}, under {max(known)[1]}")
-    sys.exit(any(not row or row["missing"] > 0 for row in rows.values()))
+    failures = [f"{attack}: did not run" for attack, row in rows.items() if not row]
+    failures += [
+        f"{attack}: {name} is {cell(row[name])}, and may be {most}"
+        for attack, row in rows.items()
+        for name, most in TARGETS.items()
+        if row and row.get(name, 0) > most
+    ]
+    sys.exit("\n".join(failures) or None)
 
 
 if __name__ == "__main__":

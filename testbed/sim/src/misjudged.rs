@@ -30,11 +30,14 @@ impl<S: Suite> Simulation<S> {
     pub(crate) fn unready(&self) -> BTreeMap<String, usize> {
         let mut reasons = BTreeMap::new();
         for &id in self.roster.ids().iter().filter(|&&id| !self.colludes(id)) {
-            let estimator = self.core(id).map(|core| core.estimator());
-            if let Some(estimator) =
-                estimator.filter(|it| it.readiness() != evencast_distance::Readiness::Fair)
-            {
-                *reasons.entry(estimator.verdict(id).evidence).or_default() += 1;
+            let Some(core) = self.core(id) else { continue };
+            let estimator = core.estimator();
+            let reason = match estimator.readiness() {
+                evencast_distance::Readiness::Fair => core.reasons().next().map(|it| it.to_string()),
+                _ => Some(estimator.verdict(id).evidence),
+            };
+            if let Some(reason) = reason {
+                *reasons.entry(reason).or_default() += 1;
             }
         }
         reasons
