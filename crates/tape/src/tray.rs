@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use evencast_types::NodeId;
 
+use crate::bundle::count;
 use crate::proposal::{FULL_ROWS, MOST_BLOCKS};
 use crate::slot::{STUCK, Slot};
 use crate::{Bench, Bundle, Report, Sighting};
@@ -98,15 +99,14 @@ impl Tray {
     /// no report of a quorum names cannot get that many from the rest.
     pub fn lacking_reports(&self, bench: &Bench, own: &Series, slot: Slot) -> Option<usize> {
         let all = bench.ids().filter_map(|id| self.0.get(&id)).chain([own]);
-        let mut named =
-            Vec::from_iter(all.filter_map(|it| it.reports.get(&slot)).flat_map(|it| &it.sighting.on_time));
-        named.sort();
-        let votes = named.chunk_by(|a, b| a == b).map(<[_]>::len);
+        let named = count(all.filter_map(|it| it.reports.get(&slot)).map(|it| &it.sighting.on_time[..]));
+        let votes = named.iter().map(|it| it.1);
         votes.filter(|&it| it < bench.third()).max().map(|it| bench.third() - it)
     }
 
-    /// Bundles for as many slots from `first` on as have a quorum, up to a full proposal. A report of over twice the
-    /// median size is used only if there is no quorum without it, and only when `is_pressed`.
+    /// Bundles for as many slots from `first` on as have a quorum, up to a full proposal. A report that is far larger than
+    /// most, or has far more rows that few others name, is used only if there is no quorum without it, and only when
+    /// `is_pressed`.
     pub fn bundles(
         &self,
         bench: &Bench,
