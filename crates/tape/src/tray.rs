@@ -7,11 +7,14 @@ use evencast_types::NodeId;
 use crate::bundle::count;
 use crate::proposal::{FULL_ROWS, MOST_BLOCKS};
 use crate::slot::{STUCK, Slot};
-use crate::{Bench, Bundle, Report, Sighting};
+use crate::{Bench, Bundle, Report, Row, Sighting};
 
 /// What is kept of one other clerk's reports. The earliest stay, and the rest are asked for again.
 const MOST_REPORTS: usize = 1024;
 const MOST_ROWS: usize = 1 << 18;
+/// An honest report may have so many more rows than twice the median, and so many more that few others name.
+const SIZE_SLACK: usize = 256;
+const LONE_SLACK: usize = 32;
 
 /// One clerk's reports, by slot.
 #[derive(Clone, Debug, Default)]
@@ -129,14 +132,50 @@ impl Tray {
     }
 }
 
+/// For each report, how many rows under a third of them name. A proposal must give those whole.
+fn lone_rows(bench: &Bench, reports: &[(usize, &Report)]) -> Vec<usize> {
+    let slot = reports.iter().map(|it| it.1.sighting.slot).min();
+    let own = reports.iter().map(|it| &it.1.sighting).filter(|it| Some(it.slot) == slot);
+    let lone = Vec::from_iter(
+        count(own.flat_map(|it| [&it.on_time[..], &it.late])).into_iter().filter(|it| it.1 < bench.third()),
+    );
+    let of = |it: &Sighting| match lone.len() {
+        ..=LONE_SLACK => 0,
+        _ => count_shared(&it.on_time, &lone) + count_shared(&it.late, &lone),
+    };
+    reports.iter().map(|it| of(&it.1.sighting)).collect()
+}
+
+fn count_shared(rows: &[Row], counted: &[(&Row, usize)]) -> usize {
+    let mut rest = counted.iter().map(|it| it.0).peekable();
+    let is_shared = |row: &&Row| {
+        while rest.next_if(|it| it < row).is_some() {}
+        rest.peek() == Some(row)
+    };
+    rows.iter().filter(is_shared).count()
+}
+
+/// Drops the reports whose cost is over twice the median and the slack, as far as the quorum can spare them. None if it
+/// cannot spare them all, unless it `is_pressed`.
+fn drop_outliers(
+    reports: &mut Vec<(usize, &Report)>,
+    costs: &[usize],
+    (quorum, slack): (usize, usize),
+    is_pressed: bool,
+) -> Option<()> {
+    let mut ranked = Vec::from_iter(costs.iter().copied().zip(reports.drain(..)));
+    ranked.sort_by_key(|it| it.0);
+    let (needed, usual) = (ranked[quorum - 1].0, 2 * ranked[ranked.len() / 2].0 + slack);
+    reports.extend(ranked.into_iter().filter(|it| it.0 <= usual.max(needed)).map(|it| it.1));
+    (needed <= usual || is_pressed).then_some(())
+}
+
 fn choose(bench: &Bench, mut reports: Vec<(usize, &Report)>, is_pressed: bool) -> Option<Bundle> {
-    reports.sort_by_key(|it| it.1.sighting.rows());
-    let needed = reports.get(bench.quorum() - 1)?.1.sighting.rows();
-    let usual = 2 * reports[reports.len() / 2].1.sighting.rows() + 256;
-    if needed > usual && !is_pressed {
-        return None;
-    }
-    reports.retain(|it| it.1.sighting.rows() <= usual.max(needed));
+    reports.get(bench.quorum() - 1)?;
+    let sizes = Vec::from_iter(reports.iter().map(|it| it.1.sighting.rows()));
+    drop_outliers(&mut reports, &sizes, (bench.quorum(), SIZE_SLACK), is_pressed)?;
+    let lone = lone_rows(bench, &reports);
+    drop_outliers(&mut reports, &lone, (bench.quorum(), LONE_SLACK), is_pressed)?;
     // A report for an early slot only cuts the block short if it is empty, or if too few clerks speak of that time for any
     // row to count. So it goes if the quorum can spare it.
     reports.sort_by_key(|it| std::cmp::Reverse(it.1.sighting.slot));
