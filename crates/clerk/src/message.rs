@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use evencast_tape::slot::Slot;
-use evencast_tape::{Report, Row, decode, encode};
+use evencast_tape::{Doubt, Entry, Report, Row, RowName, Short, decode, encode};
 use evencast_types::Sequence;
 use serde::{Deserialize, Serialize};
 
@@ -40,6 +40,14 @@ pub enum Message {
     /// Each comes before its ancestors.
     Batches(Vec<Bytes>),
     Engine(Office, Channel, Bytes),
+    /// Only wire 5 has this and the rest. It is a report or a proposal, with a number that its writer has drawn.
+    Short(u32, Short),
+    /// The batches with these names.
+    WantNamed(Vec<RowName>),
+    /// The receiver's short message with that number could not be made out.
+    Doubt(u32, Doubt),
+    /// The answer to that.
+    Rows(u32, Vec<(usize, Entry)>),
 }
 
 impl Message {

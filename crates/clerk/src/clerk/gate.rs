@@ -8,6 +8,8 @@ use evencast_types::{Instant, NodeId};
 /// A peer may send a message each so often, which is ten times what an honest one needs, and this much ahead of that.
 const EACH: Duration = Duration::from_micros(500);
 const BURST: Duration = Duration::from_secs(2);
+/// A short message takes few bytes for each row, so those are paid for apart. An honest leader in a burst pays a fifth of its time.
+const EACH_ROW: Duration = Duration::from_micros(1);
 /// A false message costs so much. It does not bar its sender, since an honest clerk can look false to one whose roster or
 /// tape is older, and may be needed for a quorum.
 const PENALTY: Duration = Duration::from_millis(500);
@@ -23,6 +25,10 @@ impl Gate {
 
     pub fn charge(&mut self, from: NodeId, now: Instant) {
         self.add(from, EACH, now);
+    }
+
+    pub fn charge_rows(&mut self, from: NodeId, rows: usize, now: Instant) {
+        self.add(from, EACH_ROW * rows as u32, now);
     }
 
     pub fn penalize(&mut self, from: NodeId, now: Instant) {

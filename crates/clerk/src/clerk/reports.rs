@@ -7,8 +7,8 @@ use evencast_tape::slot::{self, Slot};
 use evencast_tape::{Report, Series, Tray};
 use evencast_types::{Instant, NodeId};
 
+use super::shorthand::Shorthand;
 use crate::link::Links;
-use crate::message::Message;
 
 /// A clerk that asks for reports gets the new ones for so long, in case we are wrong about who leads.
 const ASKER_LISTENS: Duration = Duration::from_secs(2);
@@ -54,19 +54,31 @@ impl Reports {
     }
 
     /// Sends the leaders what they have not had. When the tape is stuck they get only the oldest page, and ask for more.
-    pub fn push(&mut self, leaders: &[NodeId], taped: Slot, links: &mut Links, now: Instant) {
+    pub fn push(
+        &mut self,
+        leaders: &[NodeId],
+        taped: Slot,
+        (links, shorthand): (&mut Links, &mut Shorthand),
+        now: Instant,
+    ) {
         for &id in leaders {
             self.listeners.entry(id).or_default();
         }
         for (&id, listener) in &mut self.listeners {
             let is_asking = listener.asked.is_some_and(|it| now < it + ASKER_LISTENS);
             if (is_asking || leaders.contains(&id)) && links.is_live(id, now) {
-                listener.send(&self.own, taped, id, links, now);
+                listener.send(&self.own, taped, id, (links, shorthand), now);
             }
         }
     }
 
-    pub fn answer(&mut self, to: NodeId, first: Slot, links: &mut Links, now: Instant) {
+    pub fn answer(
+        &mut self,
+        to: NodeId,
+        first: Slot,
+        (links, shorthand): (&mut Links, &mut Shorthand),
+        now: Instant,
+    ) {
         let listener = self.listeners.entry(to).or_default();
         if listener.asked.is_none_or(|it| now >= it + ASK_EVERY / 2) {
             listener.asked = Some(now);
@@ -75,7 +87,7 @@ impl Reports {
                 listener.next = listener.next.min(first);
                 listener.paged = listener.paged.map(|(at, _)| (at, 0));
             }
-            listener.send(&self.own, first, to, links, now);
+            listener.send(&self.own, first, to, (links, shorthand), now);
         }
     }
 
@@ -98,11 +110,18 @@ impl Listener {
     }
 
     /// Sends what it has not had of the page of `reports` that begins at `first`.
-    fn send(&mut self, reports: &Series, first: Slot, to: NodeId, links: &mut Links, now: Instant) {
+    fn send(
+        &mut self,
+        reports: &Series,
+        first: Slot,
+        to: NodeId,
+        (links, shorthand): (&mut Links, &mut Shorthand),
+        now: Instant,
+    ) {
         let (mut rows, mut sent, from) = (0, 0, first.max(self.next));
         for report in reports.from(first).take(PAGE * stride(links)) {
             if report.sighting.slot >= self.next {
-                links.send(to, Message::Report(report.clone()).encode(), now);
+                links.send(to, shorthand.report(report, now), now);
                 (self.next, sent) = (report.sighting.slot + 1, sent + 1);
                 rows += report.sighting.rows();
             }

@@ -33,6 +33,8 @@ const ACK_EVERY: usize = 24;
 /// answer to those shows which others are lost.
 const MOST_REPEATED: usize = 8;
 const PROBES: usize = 3;
+/// It stands in for one that has not been measured.
+const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(400);
 pub const SILENCE: Duration = Duration::from_millis(2500);
 /// Two numbers that are further apart are from different runs of the sender.
 const SAME_RUN: u32 = 1 << 20;
@@ -117,6 +119,10 @@ impl Links {
         let mut live: Vec<_> = self.peers.iter().filter(|it| it.1.is_live(now)).collect();
         live.sort_by_key(|it| it.1.round_trip.unwrap_or(Duration::MAX));
         live.into_iter().map(|it| *it.0).collect()
+    }
+
+    pub fn round_trip(&self, id: NodeId) -> Duration {
+        self.peers.get(&id).and_then(|it| it.round_trip).unwrap_or(LONGEST_ROUND_TRIP)
     }
 
     pub fn is_congested(&self, id: NodeId) -> bool {
@@ -263,7 +269,7 @@ impl Peer {
 
     fn timeout(&self) -> Option<Instant> {
         let oldest = self.in_flight.front()?;
-        let usual = self.round_trip.map_or(Duration::from_millis(400), |it| it * 5 / 4) + ACK_DELAY * 3 / 2;
+        let usual = self.round_trip.map_or(LONGEST_ROUND_TRIP, |it| it * 5 / 4) + ACK_DELAY * 3 / 2;
         Some(oldest.sent.max(self.probed) + usual * (1 << self.timeouts.min(3)))
     }
 

@@ -11,6 +11,7 @@ mod disks;
 mod hostile;
 mod outages;
 mod overload;
+mod traffic;
 mod witnesses;
 
 use std::ops::Range;

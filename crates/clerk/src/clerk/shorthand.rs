@@ -1,0 +1,297 @@
+//! Sends reports and proposals in their [`Short`] forms, and makes out those of the others.
+//!
+//! A clerk that lacks a row needs its batch too, so it asks the nearest holder for that. If none comes, or what it has made
+//! out is wrong, it asks the writer for the rows that differ. No answer changes what any other clerk is sent, but that a
+//! publisher's rows may take two more bytes.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use evencast_batch::Suite;
+use evencast_batch::batch::Header;
+use evencast_tape::slot::{self, Slot};
+use evencast_tape::{
+    Cut, Doubt, Entry, Guess, Hash, Meaning, Proposal, Report, RowIndex, RowName, Short, Whole,
+};
+use evencast_types::{Instant, NodeId, Now};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+
+use super::Clerk;
+use super::shelf::MOST_WANTED;
+use crate::engine::{Channel, read_proposal, write_proposal};
+use crate::link::SILENCE;
+use crate::message::{Message, Office};
+use crate::store::Disk;
+
+/// The most rows, and messages, that are kept of those sent, and of each peer's that are not yet made out.
+const MOST_ROWS: usize = 1 << 18;
+const MOST_MESSAGES: usize = 256;
+/// A holder has so long to answer, beyond the round trip.
+const ANSWER_TIME: Duration = Duration::from_millis(50);
+
+struct Sent {
+    id: u32,
+    /// The start of the report's signature, or the ballot's digest.
+    key: Hash,
+    message: Bytes,
+    meaning: Meaning,
+    at: Instant,
+    answered: Vec<NodeId>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    New,
+    /// It waits for batches until then.
+    Fetching(Instant),
+    /// It waits for the writer's answer until then.
+    Doubted(Instant),
+    Corrected,
+}
+
+struct Waiting {
+    from: NodeId,
+    id: u32,
+    guess: Guess,
+    stage: Stage,
+}
+
+/// A publisher, and a slot and a place in it. Prints differ between messages, so those of one publisher share a key.
+type AskKey = (NodeId, Option<Slot>, u32);
+
+fn key_of(name: RowName) -> AskKey {
+    match name {
+        RowName::Nth { publisher, slot, nth } => (publisher, Some(slot), nth),
+        RowName::Printed { publisher, .. } => (publisher, None, 0),
+    }
+}
+
+struct Ask {
+    holder: NodeId,
+    batches: usize,
+    until: Instant,
+}
+
+pub struct Shorthand {
+    pub index: RowIndex,
+    /// Whether the wire in force has short forms.
+    pub is_spoken: bool,
+    rng: ChaCha20Rng,
+    sent: VecDeque<Sent>,
+    waiting: Vec<Waiting>,
+    asks: BTreeMap<AskKey, Ask>,
+}
+
+impl Shorthand {
+    pub fn new(seed: [u8; 32]) -> Self {
+        let (index, is_spoken, sent, waiting, asks) = Default::default();
+        Self { index, is_spoken, rng: ChaCha20Rng::from_seed(seed), sent, waiting, asks }
+    }
+
+    fn keep(&mut self, key: Hash, (short, meaning): (Short, Meaning), now: Instant) -> Bytes {
+        let mut rows = meaning.rows() + self.sent.iter().map(|it| it.meaning.rows()).sum::<usize>();
+        while !self.sent.is_empty() && (rows > MOST_ROWS || self.sent.len() >= MOST_MESSAGES) {
+            rows -= self.sent.pop_front().map_or(0, |it| it.meaning.rows());
+        }
+        let id = self.rng.random();
+        let message = Message::Short(id, short).encode();
+        self.sent.push_back(Sent {
+            id,
+            key,
+            message: message.clone(),
+            meaning,
+            at: now,
+            answered: Vec::new(),
+        });
+        message
+    }
+
+    /// A message that is old is written anew, since its reader may have to doubt it again.
+    fn written(&self, key: &Hash, now: Instant) -> Option<Bytes> {
+        self.sent.iter().rfind(|it| it.key == *key && now < it.at + SILENCE / 5).map(|it| it.message.clone())
+    }
+
+    pub fn report(&mut self, report: &Report, now: Instant) -> Bytes {
+        if !self.is_spoken || report.sighting.rows() == 0 {
+            return Message::Report(report.clone()).encode();
+        }
+        let key = *<[u8; 64]>::from(report.signature).first_chunk().expect("64 bytes");
+        self.written(&key, now).unwrap_or_else(|| {
+            let short = Short::of_report(report, &self.index, self.rng.random());
+            self.keep(key, short, now)
+        })
+    }
+
+    /// This clerk is about to propose it, on top of `cut`.
+    pub fn prepare(&mut self, proposal: &Proposal, cut: &Cut, now: Instant) {
+        if self.is_spoken
+            && let Some(short) = Short::of_proposal(proposal, cut, &self.index, self.rng.random())
+        {
+            self.keep(proposal.ballot.digest(), short, now);
+        }
+    }
+
+    /// The short form of what the engine sends on [`Channel::Proposals`], if that was prepared.
+    pub fn proposal(&self, bytes: &Bytes) -> Option<Bytes> {
+        let key = read_proposal(Some(bytes).filter(|_| self.is_spoken)?)?.ballot.digest();
+        self.sent.iter().rfind(|it| it.key == key).map(|it| it.message.clone())
+    }
+
+    /// Each peer is answered once about each message.
+    pub fn answer(&mut self, from: NodeId, id: u32, doubt: &Doubt) -> Option<Bytes> {
+        let sent = self.sent.iter_mut().find(|it| it.id == id && !it.answered.contains(&from))?;
+        sent.answered.push(from);
+        Some(Message::Rows(id, sent.meaning.answer(doubt, &mut self.index)).encode())
+    }
+
+    pub fn correct(&mut self, from: NodeId, id: u32, rows: &[(usize, Entry)]) {
+        let is_awaited =
+            |it: &&mut Waiting| (it.from, it.id) == (from, id) && matches!(it.stage, Stage::Doubted(_));
+        if let Some(waiting) = self.waiting.iter_mut().find(is_awaited) {
+            waiting.guess.correct(rows);
+            waiting.stage = Stage::Corrected;
+        }
+    }
+
+    /// Whether `holder` still owes such a batch. It then owes one fewer.
+    pub fn take_owed(&mut self, holder: NodeId, header: &Header) -> bool {
+        let is_for_it = |key: &AskKey| key.1.is_none_or(|it| it == slot::of(header.instant));
+        let own =
+            self.asks.range_mut((header.publisher, None, 0)..).take_while(|it| it.0.0 == header.publisher);
+        let Some((&key, ask)) = own.filter(|it| it.1.holder == holder && is_for_it(it.0)).last() else {
+            return false;
+        };
+        ask.batches -= 1;
+        if ask.batches == 0 {
+            self.asks.remove(&key);
+        }
+        true
+    }
+
+    /// Whether that clerk's report on that slot has come, and is being made out.
+    pub fn awaits_report(&self, from: NodeId, slot: Slot) -> bool {
+        let is_it = |it: &Short| it.ballot().is_none() && it.slot() == Some(slot);
+        self.waiting.iter().any(|it| it.from == from && is_it(&it.guess.short))
+    }
+
+    pub fn next_timer(&self, now: Instant) -> Instant {
+        let times = self.waiting.iter().map(|it| match it.stage {
+            Stage::Fetching(until) | Stage::Doubted(until) => until,
+            Stage::New | Stage::Corrected => now + ANSWER_TIME,
+        });
+        times.fold(Instant::NEVER, Instant::min)
+    }
+}
+
+impl<S: Suite, D: Disk> Clerk<S, D> {
+    pub(super) fn take_short(&mut self, from: NodeId, id: u32, short: Short, now: Now) {
+        if self.is_passed(&short) {
+            return;
+        }
+        let Some(guess) = Guess::new(short) else { return self.gate.penalize(from, now.mono) };
+        self.gate.charge_rows(from, guess.rows(), now.mono);
+        let own = || self.shorthand.waiting.iter().filter(|it| it.from == from);
+        if own().count() < MOST_MESSAGES && own().map(|it| it.guess.rows()).sum::<usize>() < MOST_ROWS {
+            self.shorthand.waiting.push(Waiting { from, id, guess, stage: Stage::New });
+        }
+    }
+
+    /// The engine may still need a proposal that is final, but only a report's slot can pass.
+    fn is_passed(&self, short: &Short) -> bool {
+        short.ballot().is_none() && short.slot() < Some(slot::of(self.ledger.tip().end))
+    }
+
+    pub(super) fn read_shorts(&mut self, now: Now) {
+        self.shorthand.asks.retain(|_, it| now.mono < it.until);
+        let mut waiting = std::mem::take(&mut self.shorthand.waiting);
+        waiting.retain_mut(|it| !self.is_passed(&it.guess.short) && self.read_short(it, now));
+        self.shorthand.waiting = waiting;
+    }
+
+    /// False once it is done with.
+    fn read_short(&mut self, waiting: &mut Waiting, now: Now) -> bool {
+        let Waiting { from, id, ref mut guess, stage } = *waiting;
+        let lacked = guess.lacking().len();
+        guess.fill(&self.shorthand.index);
+        let lacking = guess.lacking().len();
+        let is_doubted = matches!(stage, Stage::Doubted(_));
+        if lacking == 0
+            && (lacked > 0 || !is_doubted)
+            && guess.whole().is_some_and(|it| self.take_whole(from, it, now))
+        {
+            return false;
+        }
+        // Its own node may have the batches, and be slow to read them.
+        let unread = slot::open(self.unread.report_until(now.wall))..slot::open(now.wall);
+        waiting.stage = match stage {
+            Stage::Corrected => {
+                self.gate.penalize(from, now.mono);
+                return false;
+            }
+            Stage::Doubted(until) => return now.mono < until,
+            Stage::New if lacking > 0 && guess.short.slot().is_some_and(|it| unread.contains(&it)) => stage,
+            Stage::New if (1..=MOST_WANTED).contains(&lacking) => {
+                Stage::Fetching(self.fetch_named(from, guess, now.mono))
+            }
+            Stage::Fetching(until) if lacking > 0 && now.mono < until => {
+                if guess.lacking().any(|it| !self.shorthand.asks.contains_key(&key_of(it))) {
+                    self.fetch_named(from, guess, now.mono);
+                }
+                stage
+            }
+            Stage::New | Stage::Fetching(_) => {
+                let doubt = guess.doubt(self.shorthand.rng.random());
+                self.links.send(from, Message::Doubt(id, doubt).encode(), now.mono);
+                Stage::Doubted(now.mono + SILENCE * self.tempo.stretch())
+            }
+        };
+        true
+    }
+
+    /// False if it is not what was signed.
+    fn take_whole(&mut self, from: NodeId, whole: Whole, now: Now) -> bool {
+        match whole {
+            Whole::Report(report) => self.take_report(from, report, now.mono),
+            Whole::Proposal(proposal) => {
+                let office =
+                    Office { epoch: proposal.ballot.tip.epoch, committee: proposal.ballot.tip.committee };
+                self.take_engine_message(
+                    from,
+                    office,
+                    Channel::Proposals,
+                    write_proposal(&proposal),
+                    now.mono,
+                );
+                true
+            }
+        }
+    }
+
+    /// Asks for the lacking batches that nobody has been asked for. Returns when all should have come.
+    fn fetch_named(&mut self, writer: NodeId, guess: &Guess, now: Instant) -> Instant {
+        let seats = self.bench.as_ref().map_or(&[][..], |it| it.seats());
+        let nearest =
+            self.links.nearest(now).into_iter().filter_map(|id| seats.iter().position(|it| it.id == id));
+        let namers = guess.first_namers(&Vec::from_iter(nearest));
+        let (mut by_holder, mut new, mut last) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new(), now);
+        for (name, namer) in guess.lacking().zip(namers) {
+            let ask = self.shorthand.asks.get(&key_of(name)).map(|it| it.until).unwrap_or_else(|| {
+                let holder = namer.map_or(writer, |seat| seats[seat].id);
+                let until = now + self.links.round_trip(holder) * 3 / 2 + ANSWER_TIME;
+                let ask = new.entry(key_of(name)).or_insert(Ask { holder, batches: 0, until });
+                ask.batches += 1;
+                by_holder.entry(ask.holder).or_default().push(name);
+                ask.until
+            });
+            last = last.max(ask);
+        }
+        self.shorthand.asks.extend(new);
+        for (holder, names) in by_holder {
+            self.links.send(holder, Message::WantNamed(names).encode(), now);
+            self.next_fetch = self.next_fetch.max(now);
+        }
+        last
+    }
+}

@@ -1,0 +1,201 @@
+//! The short forms of a report and of a proposal, which name each row by what every clerk should hold already.
+//!
+//! The reader of a [`Short`] makes a [`Guess`] at its rows from its own [`RowIndex`]. Signatures and ballots cover whole
+//! rows, so they show whether it was right. If not, its [`Doubt`] lets the writer tell which rows to send whole.
+//! journal/short-rows.md has the reasons.
+
+mod gaps;
+mod index;
+mod listing;
+mod round;
+
+use serde::{Deserialize, Serialize};
+
+use crate::slot::Slot;
+use crate::{Ballot, Cut, Entry, MOST_BLOCKS, Proposal, Report, Row, Sighting};
+use index::{Print, print_of};
+pub use index::{RowIndex, RowName};
+use listing::{Listing, Writer};
+use round::ShortRound;
+
+/// A message with more rows goes whole, so that a few bytes cannot cause much work.
+const MOST_SHORT_ROWS: usize = 1 << 16;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Form {
+    /// The report has no rows. Those that are on time are listed first.
+    Report(Report, [Listing; 2]),
+    Proposal(Ballot, Vec<ShortRound>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Short {
+    salt: u64,
+    form: Form,
+}
+
+/// What a [`Short`] stands for.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Whole {
+    Report(Report),
+    Proposal(Proposal),
+}
+
+/// The rows that a [`Short`] names, with their instants. Its writer keeps them for readers that have a [`Doubt`].
+#[derive(Default)]
+pub struct Meaning(Vec<Entry>);
+
+/// A print of each row as its reader has it, and the places of those that it lacks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Doubt {
+    salt: u64,
+    prints: Vec<Print>,
+    lacking: Vec<usize>,
+}
+
+impl Short {
+    /// The `salt` must be drawn afresh.
+    pub fn of_report(report: &Report, index: &RowIndex, salt: u64) -> (Self, Meaning) {
+        let Sighting { since, slot, ref on_time, ref late } = report.sighting;
+        let mut writer = Writer { index, salt, meaning: Meaning::default() };
+        let listings = [on_time, late].map(|rows| writer.list(rows, slot, |_| true));
+        let sighting = Sighting { since, slot, ..Sighting::default() };
+        let rest = Report { sighting, stance: report.stance.clone(), signature: report.signature };
+        (Self { salt, form: Form::Report(rest, listings) }, writer.meaning)
+    }
+
+    /// The proposal builds on `cut`. None if it is too large.
+    pub fn of_proposal(
+        proposal: &Proposal,
+        cut: &Cut,
+        index: &RowIndex,
+        salt: u64,
+    ) -> Option<(Self, Meaning)> {
+        let mut writer = Writer { index, salt, meaning: Meaning::default() };
+        let rounds = proposal.rounds.iter().map(|it| ShortRound::of(it, cut, &mut writer)).collect();
+        let short = Self { salt, form: Form::Proposal(proposal.ballot.clone(), rounds) };
+        (writer.meaning.rows() <= MOST_SHORT_ROWS).then_some((short, writer.meaning))
+    }
+
+    /// None if it is a report.
+    pub fn ballot(&self) -> Option<&Ballot> {
+        if let Form::Proposal(ballot, _) = &self.form { Some(ballot) } else { None }
+    }
+
+    /// The last slot of which it speaks.
+    pub fn slot(&self) -> Option<Slot> {
+        self.listings().last().map(|it| it.0)
+    }
+
+    fn listings(&self) -> Vec<(Slot, &Listing)> {
+        match &self.form {
+            Form::Report(report, listings) => listings.iter().map(|it| (report.sighting.slot, it)).collect(),
+            Form::Proposal(_, rounds) => {
+                rounds.iter().take(MOST_BLOCKS).map(|it| (it.slot, &it.rows)).collect()
+            }
+        }
+    }
+}
+
+impl Meaning {
+    pub fn rows(&self) -> usize {
+        self.0.len()
+    }
+
+    /// The rows that the reader lacks or has misread, by their places.
+    pub fn answer(&self, doubt: &Doubt, index: &mut RowIndex) -> Vec<(usize, Entry)> {
+        let (mut lacking, mut answer) = (doubt.lacking.iter().peekable(), Vec::new());
+        for (at, (entry, print)) in self.0.iter().zip(&doubt.prints).enumerate() {
+            if lacking.next_if_eq(&&at).is_some() {
+                answer.push((at, *entry));
+            } else if print_of(&entry.hash, doubt.salt) != *print {
+                index.note_misread(entry.publisher);
+                answer.push((at, *entry));
+            }
+        }
+        answer
+    }
+}
+
+/// A [`Short`], as far as its reader has made it out.
+pub struct Guess {
+    pub short: Short,
+    rows: Vec<Entry>,
+    /// Where each listing's rows end.
+    ends: Vec<usize>,
+    lacking: Vec<(usize, RowName)>,
+}
+
+impl Guess {
+    /// None if it is malformed.
+    pub fn new(short: Short) -> Option<Self> {
+        let (mut rows, mut ends, mut lacking) = (Vec::new(), Vec::new(), Vec::new());
+        for (slot, listing) in short.listings() {
+            listing.read((slot, short.salt), &mut rows, &mut lacking)?;
+            ends.push(rows.len());
+        }
+        Some(Self { short, rows, ends, lacking })
+    }
+
+    pub fn rows(&self) -> usize {
+        self.rows.len()
+    }
+
+    /// Looks for the rows that it still lacks.
+    pub fn fill(&mut self, index: &RowIndex) {
+        self.lacking.retain(|&(at, name)| index.find(name).map(|entry| self.rows[at] = entry).is_none());
+    }
+
+    pub fn lacking(&self) -> impl ExactSizeIterator<Item = RowName> {
+        self.lacking.iter().map(|it| it.1)
+    }
+
+    /// For each row that it lacks, the first of `seats` whose report within the proposal names it.
+    pub fn first_namers(&self, seats: &[usize]) -> Vec<Option<usize>> {
+        let mut all = Vec::new();
+        if let Form::Proposal(_, rounds) = &self.short.form {
+            for (round, rows) in rounds.iter().zip(self.listed()) {
+                all.extend(round.first_namers(rows.len(), seats).unwrap_or_else(|| vec![None; rows.len()]));
+            }
+        }
+        self.lacking.iter().map(|it| *all.get(it.0)?).collect()
+    }
+
+    pub fn doubt(&self, salt: u64) -> Doubt {
+        let prints = self.rows.iter().map(|it| print_of(&it.hash, salt)).collect();
+        Doubt { salt, prints, lacking: self.lacking.iter().map(|it| it.0).collect() }
+    }
+
+    /// Takes the writer's [answer](Meaning::answer).
+    pub fn correct(&mut self, answer: &[(usize, Entry)]) {
+        for (at, entry) in answer {
+            if let Some(row) = self.rows.get_mut(*at) {
+                *row = *entry;
+            }
+        }
+        self.lacking.clear();
+    }
+
+    fn listed(&self) -> impl Iterator<Item = &[Entry]> {
+        [0].iter().chain(&self.ends).zip(&self.ends).map(|(&from, &to)| &self.rows[from..to])
+    }
+
+    /// None if a row is lacking, or a proposal is not what its ballot says. A report's signature is still to be checked.
+    pub fn whole(&self) -> Option<Whole> {
+        if !self.lacking.is_empty() {
+            return None;
+        }
+        match &self.short.form {
+            Form::Report(rest, _) => {
+                let mut lists = self.listed().map(|rows| rows.iter().map(Entry::row).collect::<Vec<Row>>());
+                let sighting = Sighting { on_time: lists.next()?, late: lists.next()?, ..rest.sighting };
+                Some(Whole::Report(Report { sighting, ..rest.clone() }))
+            }
+            Form::Proposal(ballot, rounds) => {
+                let rounds = rounds.iter().zip(self.listed()).map(|(round, rows)| round.whole(rows));
+                let proposal = Proposal { ballot: ballot.clone(), rounds: rounds.collect::<Option<_>>()? };
+                proposal.is_whole().then_some(Whole::Proposal(proposal))
+            }
+        }
+    }
+}
