@@ -18,7 +18,7 @@ use std::ops::Range;
 
 use evencast_clerk::Standing;
 use evencast_clerks::{Conduct, Plan, Venue};
-use evencast_types::{NodeId, TapeRules};
+use evencast_types::{NodeId, TapeRules, WireSwitch};
 
 const PUBLISHERS: Range<u16> = 10..16;
 
@@ -50,6 +50,15 @@ fn venue(seed: u64, clerks: usize, hosts: usize) -> Venue {
 /// Every host is up, and six other members have published 100 orders a second for two seconds.
 fn running(seed: u64, clerks: usize, hosts: usize) -> Venue {
     warm(venue(seed, clerks, hosts))
+}
+
+/// Call it before any host starts.
+fn on_wire(mut venue: Venue, wire: WireSwitch) -> Venue {
+    if venue.signers.wire != wire {
+        venue.signers.wire = wire;
+        venue.sign_roster_for([]);
+    }
+    venue
 }
 
 fn warm(mut venue: Venue) -> Venue {

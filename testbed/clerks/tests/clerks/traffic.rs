@@ -1,14 +1,12 @@
 //! What a leader sends and receives, and what colluders can add to that.
 
-use evencast_types::WireSwitch;
-
 use super::*;
 
 const COLLUDERS: Range<u16> = 340..400;
 
 /// Seven clerks, and 390 other members who publish 4,000 orders a second.
-fn busy(change: impl FnOnce(&mut Venue)) -> Venue {
-    let mut venue = Venue::new(Plan { members: 400, ..plan(60, 7, 7) });
+fn busy_on(wire: WireSwitch, change: impl FnOnce(&mut Venue)) -> Venue {
+    let mut venue = on_wire(Venue::new(Plan { members: 400, ..plan(60, 7, 7) }), wire);
     venue.set_publishers((10..400).map(|id| (NodeId(id), 1.0)));
     change(&mut venue);
     venue.start_all();
@@ -16,6 +14,10 @@ fn busy(change: impl FnOnce(&mut Venue)) -> Venue {
     venue.orders_per_s = 4000.0;
     venue.run(1500);
     venue
+}
+
+fn busy(change: impl FnOnce(&mut Venue)) -> Venue {
+    busy_on(WireSwitch::NEWEST, change)
 }
 
 /// The most KB that an honest clerk sends in one of the next three seconds, and the mean wait for a block in ms.
@@ -39,10 +41,7 @@ fn colluders() -> Vec<NodeId> {
 
 #[test]
 fn a_leader_sends_a_fraction_of_what_the_last_wire_took_and_no_colluders_undo_that() {
-    let (whole_kb, whole_ms) = costs(busy(|venue| {
-        venue.signers.wire = WireSwitch::default();
-        venue.sign_roster_for([]);
-    }));
+    let (whole_kb, whole_ms) = costs(busy_on(WireSwitch::default(), |_| ()));
     let calm = costs(busy(|_| ()));
     let withheld = costs(busy(|venue| venue.withholders = colluders()));
     let misdated = costs(busy(|venue| venue.misdaters = colluders()));
@@ -50,7 +49,6 @@ fn a_leader_sends_a_fraction_of_what_the_last_wire_took_and_no_colluders_undo_th
         (venue.hosts[5].conduct, venue.hosts[6].conduct) = (Conduct::Stuffing, Conduct::Stuffing);
         venue.confidants = colluders();
     }));
-    println!("{whole_kb} {whole_ms} {calm:?} {withheld:?} {misdated:?} {stuffed:?}");
     assert!(calm.0 < whole_kb / 4 && calm.1 < whole_ms + 10, "{calm:?} against {whole_kb} and {whole_ms}");
     // Withheld batches must themselves be sent.
     for ((kb, ms), most_kb) in [(withheld, 4 * calm.0), (misdated, 2 * calm.0), (stuffed, 2 * calm.0)] {
@@ -63,10 +61,7 @@ fn a_leader_sends_a_fraction_of_what_the_last_wire_took_and_no_colluders_undo_th
 
 #[test]
 fn the_clerks_switch_wires_under_load_and_no_order_is_late() {
-    let mut venue = busy(|venue| {
-        venue.signers.wire = WireSwitch::default();
-        venue.sign_roster_for([]);
-    });
+    let mut venue = busy_on(WireSwitch::default(), |_| ());
     let late = |venue: &Venue| venue.record.batches.values().filter(|it| it.is_late).count();
     let (before, block) = (late(&venue), venue.hosts[0].ledger.blocks() + 20);
     venue.signers.wire = WireSwitch::new(5, block).unwrap();
