@@ -24,7 +24,7 @@ const MOST_SHORT_ROWS: usize = 1 << 16;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 enum Form {
     /// The report has no rows. Those that are on time are listed first.
-    Report(Report, [Listing; 2]),
+    Report(Report, Box<[Listing; 2]>),
     Proposal(Ballot, Vec<ShortRound>),
 }
 
@@ -61,7 +61,7 @@ impl Short {
         let listings = [on_time, late].map(|rows| writer.list(rows, slot, |_| true));
         let sighting = Sighting { since, slot, ..Sighting::default() };
         let rest = Report { sighting, stance: report.stance.clone(), signature: report.signature };
-        (Self { salt, form: Form::Report(rest, listings) }, writer.meaning)
+        (Self { salt, form: Form::Report(rest, listings.into()) }, writer.meaning)
     }
 
     /// The proposal builds on `cut`. None if it is too large.
