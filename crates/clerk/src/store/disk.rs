@@ -82,7 +82,10 @@ impl Disk for FileDisk {
         let draft = path.with_extension("new");
         let spare = File::options().read(true).write(true).create(true).truncate(false).open(&draft)?;
         let file = DurableFile::over(&self.device, Arc::new(spare));
-        file.append(bytes).inspect_err(|_| drop(file.file().set_len(SPARE_BYTES.into())))?;
+        // Linux caches one write in folios as large as that write, and counts a whole folio as written when a byte of it is.
+        let (heads, records) = bytes.split_at(bytes.len().min(super::log::FIRST_RECORD));
+        let written = file.append(heads).and_then(|_| file.append(records));
+        written.inspect_err(|_| drop(file.file().set_len(SPARE_BYTES.into())))?;
         file.file().set_len(bytes.len() as u64)?;
         file.sync()?;
         rename(&draft, &path)?;

@@ -13,7 +13,7 @@ use super::{Disk, Store};
 const MAGIC: &[u8; 8] = b"EVCLERK2";
 const HEADS: [usize; 2] = [0, SECTOR_BYTES];
 const HEAD_BYTES: usize = 24;
-const FIRST_RECORD: usize = HEADS.len() * SECTOR_BYTES;
+pub(super) const FIRST_RECORD: usize = HEADS.len() * SECTOR_BYTES;
 /// Release 0.4.0 wrote one head, and its records just after that.
 const OLD_MAGIC: &[u8; 8] = b"EVCLERK1";
 /// The log is written afresh once it has grown by so many times the size of the files. That growth is held between these
