@@ -124,7 +124,10 @@ impl Outbox {
                     Untimed::Ready { to, bytes } => parcel.add(to, &bytes),
                     Untimed::Unsealed { to, frames } => {
                         parcel.has_notice = parcel.has_notice
-                            || matches!(Frame::decode(&mut &frames[..]), Some(Frame::Notice { .. }));
+                            || matches!(
+                                Frame::decode(&mut &frames[..]),
+                                Some(Frame::Notice { .. } | Frame::BareNotice { .. })
+                            );
                         if let Some((to, length)) = core.seal(to, &frames, &mut buffer) {
                             parcel.add(to, &buffer[..length]);
                         }

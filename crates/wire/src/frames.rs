@@ -128,6 +128,8 @@ frames! {
     60 Echo { echo: Echo }
     /// To a clerk, ahead of the sender's own batch.
     61 Notice { notice: Box<Notice> }
+    /// The same on wire 5, in a datagram of its own on [`Lane::Notice`](crate::Lane::Notice).
+    90 BareNotice { instant_ns: u64, seal: [u8; 32] }
     /// From one node's replica of the tape to another's.
     62 Tape { note: &'a [u8] }
     /// From one clerk to another.

@@ -435,12 +435,13 @@ impl Venue {
             handled.set(handled.get() + 1);
             outputs.extend((!disk.is_off()).then(|| (synced_at(), output)))
         });
+        let rest_ms = clerk.rest().as_millis() as u64;
         let cpu = began.map_or(Duration::ZERO, |it| thread_cpu_time() - it);
         (host.cpu, host.owed) = (host.cpu + cpu, host.owed + cpu.mul_f64(self.charge));
         let charged_ms = host.owed.as_millis() as u64;
         host.owed -= Duration::from_millis(charged_ms);
         host.due = now + (due - clocks.mono).as_micros().div_ceil(1000) as u64;
-        let rested = if let Conduct::Slow(ms) = host.conduct { now + ms } else { 0 };
+        let rested = if let Conduct::Slow(ms) = host.conduct { now + ms } else { now + rest_ms };
         host.busy_until = rested.max(synced_at() + charged_ms);
         outputs.into_iter().for_each(|(when, output)| self.carry(at, when + charged_ms, output));
         if disk.is_off() {
@@ -511,6 +512,7 @@ impl Venue {
     fn carry(&mut self, at: usize, when: u64, output: Output) {
         match output {
             Output::Note { to, bytes } => self.transmit(at, when, to, bytes),
+            Output::Syncs => {}
             Output::Final { certified, batches } => {
                 self.hosts[at].own_finals += 1;
                 let hashes =

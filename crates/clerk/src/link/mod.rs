@@ -129,6 +129,11 @@ impl Links {
         self.peers.get(&id).is_some_and(|it| it.queued_bytes > CONGESTED_BYTES)
     }
 
+    /// Whether any wait only for the pace.
+    pub fn has_notes(&self) -> bool {
+        self.peers.values().any(Peer::has_notes)
+    }
+
     pub fn has_long_messages(&self) -> bool {
         self.peers.values().any(|it| !it.long.is_empty())
     }

@@ -1,7 +1,7 @@
 //! Gives the clerk the log's batches.
 //!
-//! The tape's thread replays those that are past the cut. From then on the core thread passes each one on as it comes,
-//! because the clerk's report waits for it. Whichever thread reaches the log's end tells the clerk how far the node has read.
+//! The tape's thread replays those that are past the cut. From then on the clerk's thread takes them itself at each
+//! turn, because its report waits for them. Whichever thread reaches the log's end tells the clerk how far the node has read.
 
 use std::collections::BTreeSet;
 
@@ -10,11 +10,6 @@ use evencast_proto::Record;
 use evencast_store::{Halt, Reader, Tail};
 use evencast_tape::Ledger;
 use evencast_types::{NodeId, Sequence, WallTime};
-
-use super::machine::Clerk;
-
-/// A longer backlog would keep the core thread from the network.
-const MOST_DIRECT_BYTES: u64 = 256 * 1024;
 
 pub(super) struct ClerkFeed {
     tail: Tail,
@@ -39,28 +34,32 @@ impl ClerkFeed {
         }
     }
 
-    /// Whether there is something new, and little enough for the core thread.
+    /// Whether there is something new, which needs no disk.
     pub fn is_at_hand(&self, read_until: Option<WallTime>) -> bool {
         match self.tail.behind_bytes() {
             0 if self.tail.is_caught_up() => self.told != read_until,
-            bytes => (1..=MOST_DIRECT_BYTES).contains(&bytes) && self.tail.is_in_memory(),
+            _ => self.tail.is_in_memory(),
         }
     }
 
     /// The log already has every batch that came before `read_until`. True if there is more at once.
-    pub fn pass_on(&mut self, clerk: &dyn Clerk, read_until: Option<WallTime>) -> Result<bool, Halt> {
+    pub fn pass_on(
+        &mut self,
+        mut tell: impl FnMut(Input),
+        read_until: Option<WallTime>,
+    ) -> Result<bool, Halt> {
         let outcome = self.tail.read(&mut self.records);
         for record in self.records.drain(..) {
             let Record::Batch { batch, arrived, .. } = record else { continue };
             if self.begun.0.contains(&batch.header().publisher) {
-                clerk.tell(Input::Batch { batch, arrived });
+                tell(Input::Batch { batch, arrived });
             }
         }
         outcome?;
         let has_more = !self.tail.is_caught_up();
         if let Some(time) = read_until.filter(|&it| !has_more && self.told != Some(it)) {
             self.told = read_until;
-            clerk.tell(Input::ReadUntil(time));
+            tell(Input::ReadUntil(time));
         }
         Ok(has_more)
     }

@@ -292,14 +292,14 @@ impl Clerking {
         }
     }
 
-    /// Gives the clerk the batches that the core thread has left. True if there are more at once.
+    /// Gives the clerk the batches that its own thread has left. True if there are more at once.
     pub fn feed(&self, desk: &SharedWithTape, log: &evencast_store::Reader, ledger: &Ledger) -> bool {
         // What lies past an old cut may be final already.
         let Some(office) = self.office.as_ref().filter(|it| it.is_caught_up) else { return false };
         let mut clerk_feed = desk.clerk_feed.lock().expect("no thread panics with the lock");
         let running = clerk_feed.get_or_insert_with(|| ClerkFeed::new(log, ledger));
         running.follow(ledger);
-        let outcome = running.pass_on(&**office.clerk, desk.read_until());
+        let outcome = running.pass_on(|input| office.clerk.tell(input), desk.read_until());
         if outcome == Err(Halt::Lapsed) {
             *clerk_feed = None;
         }

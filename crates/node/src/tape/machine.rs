@@ -6,13 +6,15 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use evencast_clerk::{FileDisk, Hooks, Running};
+use evencast_clerk::FileDisk;
 use evencast_config::TapeRosters;
 use evencast_replica::{Reader, Replica, Scrubber};
-use evencast_sys::host::{clock, lower_priority};
+use evencast_sys::host::clock;
 use evencast_tape::{Certificate, Tip};
 use evencast_types::Now;
 
+use super::clerk_socket::ClerkSocket;
+use super::clerk_thread::ClerkThread;
 use super::keeper::{Keeper, TURN};
 use super::{Final, Input, Setup, SharedWithTape, TapeStatus, clock_file};
 use crate::clocks::Clocks;
@@ -20,8 +22,6 @@ use crate::shared::Shared;
 
 const INPUTS_PER_TURN: usize = 256;
 const OPEN_AGAIN: Duration = Duration::from_secs(5);
-/// Beside a busy timed path, the clerk then gets a quarter of a core that they share.
-const NICENESS: i32 = 5;
 
 pub(super) trait Machine {
     /// By the kernel's clocks.
@@ -45,17 +45,10 @@ pub(super) trait Machine {
 pub(super) trait Clerk: Send + Sync {
     fn tell(&self, input: evencast_clerk::Input);
 
+    /// The node has read past the end of a slot.
+    fn nudge(&self) {}
+
     fn status(&self) -> evencast_clerk::Status;
-}
-
-impl Clerk for Running {
-    fn tell(&self, input: evencast_clerk::Input) {
-        Self::tell(self, input);
-    }
-
-    fn status(&self) -> evencast_clerk::Status {
-        Self::status(self)
-    }
 }
 
 struct Threads {
@@ -63,6 +56,7 @@ struct Threads {
     shared: Arc<Shared>,
     clocks: Clocks,
     clerk_dir: PathBuf,
+    socket: Arc<ClerkSocket>,
     sync: mpsc::SyncSender<()>,
 }
 
@@ -80,13 +74,8 @@ impl Machine for Threads {
     }
 
     fn start_clerk(&self, setup: evencast_clerk::Setup, failing_for: Duration) -> io::Result<Box<dyn Clerk>> {
-        let (clocks, desk) = (self.clocks.clone(), Arc::clone(&self.desk));
-        let hooks = Hooks {
-            clock: Box::new(move || clocks.read().wall),
-            on_thread: Box::new(|| lower_priority(NICENESS)),
-            on_output: Box::new(move |output| desk.carry(output)),
-        };
-        Ok(Box::new(Running::start(setup, FileDisk::open(&self.clerk_dir, failing_for)?, hooks)?))
+        let (disk, desk) = (FileDisk::open(&self.clerk_dir, failing_for)?, Arc::clone(&self.desk));
+        Ok(Box::new(ClerkThread::start((setup, disk), desk, Arc::clone(&self.socket), self.clocks.clone())?))
     }
 
     fn note_end_of_epoch(&self, certificate: &Certificate) {
@@ -103,7 +92,7 @@ impl Machine for Threads {
 pub(super) fn run(
     setup: Setup,
     desk: Arc<SharedWithTape>,
-    shared: Arc<Shared>,
+    (shared, socket): (Arc<Shared>, Arc<ClerkSocket>),
     inbox: &mpsc::Receiver<Input>,
     core: mpsc::SyncSender<Final>,
 ) {
@@ -134,7 +123,7 @@ pub(super) fn run(
         }
     };
     let (clocks, clerk_dir) = (setup.clocks.clone(), setup.clerk_dir.clone());
-    let threads = Threads { desk: Arc::clone(&desk), shared, clocks, clerk_dir, sync };
+    let threads = Threads { desk: Arc::clone(&desk), shared, clocks, clerk_dir, socket, sync };
     let (mut keeper, mut wait) = (Keeper::new(setup, desk, replica, core, Box::new(threads)), Duration::ZERO);
     while inbox
         .recv_timeout(wait)

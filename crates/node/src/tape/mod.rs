@@ -1,8 +1,10 @@
-//! The tape in the daemon. The core thread only carries its datagrams, so that it can never hold up an order.
+//! The tape in the daemon. The core thread only carries its replica's datagrams, so that it can never hold up an order.
 
 mod at_hand;
 mod canvass;
 mod clerk_feed;
+mod clerk_socket;
+mod clerk_thread;
 mod clerking;
 mod clock_file;
 mod finality_feed;
@@ -107,7 +109,7 @@ struct SharedWithTape {
     clerk: ArcSwapOption<Box<dyn machine::Clerk>>,
     /// Present once the clerk has caught up.
     clerk_feed: Mutex<Option<clerk_feed::ClerkFeed>>,
-    /// In nanoseconds, or zero. The clerk has every notice that came before then, and the log every batch.
+    /// In nanoseconds, or zero. The log has every batch that came before then, and the clerk every notice that the core got.
     read_until: AtomicU64,
     status: ArcSwap<TapeStatus>,
     pace: ArcSwap<TapePace>,
@@ -139,6 +141,7 @@ impl SharedWithTape {
     fn carry(&self, output: Output) {
         match output {
             Output::Note { to, bytes } => self.send(Voice::Clerk, [(to, bytes)]),
+            Output::Syncs => {}
             Output::Final { certified, batches } => self.tell(Input::Final(certified, batches)),
             Output::SkipTo(ledger) => self.tell(Input::SkipTo(ledger)),
             Output::Want { publisher, after } => self.tell(Input::Want(publisher, after)),
@@ -166,6 +169,7 @@ impl SharedWithTape {
 /// The core thread's end. Dropping it stops the tape's threads.
 pub struct Tape {
     desk: Arc<SharedWithTape>,
+    clerk_socket: Arc<clerk_socket::ClerkSocket>,
     reader: Reader,
     finals: mpsc::Receiver<Final>,
     thread: Option<JoinHandle<()>>,
@@ -186,10 +190,13 @@ impl Tape {
         let (reader, for_thread) = (setup.reader.clone(), Arc::clone(&desk));
         let gleaner = gleaning::start(reader.clone(), setup.log.clone(), setup.clocks.clone())?;
         let (to_core, finals) = mpsc::sync_channel(MOST_FINALS);
-        let keep = move || machine::run(setup, for_thread, shared, &inbox, to_core);
+        let clerk_socket = Arc::new(clerk_socket::ClerkSocket::open(&shared.wire.socket, core)?);
+        let for_machine = (shared, Arc::clone(&clerk_socket));
+        let keep = move || machine::run(setup, for_thread, for_machine, &inbox, to_core);
         let thread = Some(std::thread::Builder::new().name("tape".into()).spawn(keep)?);
         Ok(Self {
             desk,
+            clerk_socket,
             reader,
             finals,
             thread,
@@ -256,15 +263,12 @@ impl Tape {
                 _ => {}
             }
         }
-        if let Some(time) = read_until {
-            desk.read_until.store(time.as_nanos(), Ordering::Release);
-        }
-        if let Some(clerk) = &*desk.clerk.load()
-            && let Ok(mut clerk_feed) = desk.clerk_feed.try_lock()
-            && let Some(clerk_feed) = clerk_feed.as_mut().filter(|it| it.is_at_hand(desk.read_until()))
-        {
-            // The tape's thread meets a failure again, and deals with it.
-            let _ = clerk_feed.pass_on(&***clerk, desk.read_until());
+        if let Some(clerk) = &*desk.clerk.load() {
+            self.clerk_socket.follow(core);
+            if let Some(time) = read_until {
+                desk.read_until.store(time.as_nanos(), Ordering::Release);
+                clerk.nudge();
+            }
         }
         core.set_tape_pace(**desk.pace.load());
         self.tell_outlook(core, now.mono);
@@ -314,7 +318,8 @@ impl Tape {
     }
 
     pub fn status(&self, core: &Core<Production, Log>) -> TapeStatus {
-        let Self { bytes_received, bytes_sent, .. } = *self;
+        let bytes_received = self.bytes_received + self.clerk_socket.bytes_received.load(Ordering::Relaxed);
+        let bytes_sent = self.bytes_sent + self.clerk_socket.bytes_sent.load(Ordering::Relaxed);
         TapeStatus { bytes_received, bytes_sent, ..TapeStatus::clone(&self.desk.status.load()) }.completed(
             clock::mono(),
             &self.reader,

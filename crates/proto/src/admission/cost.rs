@@ -60,7 +60,9 @@ pub(crate) fn of_frame(frame: &Frame<'_>) -> Cost {
         | Frame::Unfollow {}
         | Frame::Unserved {} => Requests.pays(2_000),
         Frame::Delegate { posts, .. } => Requests.pays(1_000 + posts.len() * 1_000),
-        Frame::Notice { .. } | Frame::Tape { .. } | Frame::Clerk { .. } => Requests.pays(3_000),
+        Frame::Notice { .. } | Frame::BareNotice { .. } | Frame::Tape { .. } | Frame::Clerk { .. } => {
+            Requests.pays(3_000)
+        }
         Frame::Fetched { .. } => Requests.pays(500),
         Frame::Digest { heads } => Requests.pays(1_000 + heads.len() * 30),
         Frame::Bypass {} | Frame::Insure {} | Frame::Follow { .. } | Frame::Receipt { .. } => {

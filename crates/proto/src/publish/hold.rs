@@ -6,7 +6,6 @@ use std::time::Duration;
 use evencast_types::{Instant, NodeId, Now, TapeRules, WallTime};
 
 use crate::context::Context;
-use crate::crypto::{SecretKey, Suite};
 use crate::publish::planner::{Planner, Route};
 use crate::wire::Frame;
 use crate::wire::batch::Receipt;
@@ -144,21 +143,16 @@ impl Hold {
         Some(Auction { stamp, last_call: now.mono + (stamp - soonest).saturating_sub(CLOSING_SLACK) })
     }
 
-    pub fn announce<S: Suite>(
-        &mut self,
-        now: Now,
-        context: &mut Context,
-        receipt: &Receipt,
-        key: &SecretKey,
-    ) {
+    pub fn announce(&mut self, now: Now, context: &mut Context, receipt: &Receipt) {
         if self.venue_reach.is_none() {
             return;
         }
-        let notice = Box::new(Notice::sign::<S>(receipt, key, context.roster.name()));
+        let notice = Box::new(Notice::of(receipt));
         if self.clerks.contains(&context.me) && self.own_notices.len() < MOST_OWN_NOTICES {
             self.own_notices.push_back((now, notice.clone()));
         }
-        let frames = Frame::Notice { notice }.to_bytes();
+        let bare = Frame::BareNotice { instant_ns: notice.instant.as_nanos(), seal: notice.seal };
+        let frames = if context.has_wire_5() { bare } else { Frame::Notice { notice } }.to_bytes();
         let is_twice = self.clerks.len() <= TWICE_UP_TO;
         for _ in 0..1 + usize::from(is_twice) {
             context.send_frames(self.clerks.iter().copied(), &frames);

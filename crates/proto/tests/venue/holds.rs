@@ -57,7 +57,7 @@ fn a_held_order_is_accepted_at_once_and_a_steady_flow_is_not_refused() {
 }
 
 #[test]
-fn every_clerk_and_nobody_else_has_a_signed_notice_ten_milliseconds_ahead() {
+fn every_clerk_and_nobody_else_has_a_notice_ten_milliseconds_ahead() {
     let mut net = holding();
     net.submit(3, 1, b"buy").unwrap();
     net.run(ms(400));
@@ -66,7 +66,7 @@ fn every_clerk_and_nobody_else_has_a_signed_notice_ten_milliseconds_ahead() {
         let notices = notices(&mut net, node);
         assert_eq!(!notices.is_empty(), CLERKS.contains(&node));
         for (arrived, notice) in notices {
-            assert!(notice.is_signed::<Production>(&net.roster) && read_at - arrived.mono >= ms(10));
+            assert!(notice.publisher == batch.header().publisher && read_at - arrived.mono >= ms(10));
             assert_eq!(
                 (notice.instant, notice.seal),
                 (batch.header().instant, Notice::seal_of(&batch.receipt()))
@@ -148,7 +148,7 @@ fn a_notice_shows_neither_the_size_of_its_batch_nor_a_hash_that_a_guess_could_ma
 #[test]
 fn a_member_cannot_give_notice_in_anothers_name() {
     let mut net = holding();
-    let notice = Notice { publisher: id(1), instant: net.clock(0).wall, seal: [1; 32], signature: [0; 64] };
+    let notice = Notice { publisher: id(1), instant: net.clock(0).wall, seal: [1; 32] };
     net.send_frames(2, 0, &Frame::Notice { notice: Box::new(notice) }.to_bytes());
     net.run(ms(10));
     assert_eq!(notices(&mut net, 0), []);

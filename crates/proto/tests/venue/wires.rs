@@ -139,15 +139,16 @@ fn clerks_channels_open_each_datagram_once_and_follow_a_new_session() {
     let mut out = [0; MAX_DATAGRAM_BYTES];
     let length = sender.seal(id(1), b"vote", &mut out).unwrap().1;
     let vote = out[..length].to_vec();
+    let bare = evencast_proto::wire::Frame::BareNotice { instant_ns: 1, seal: [2; 32] }.to_bytes();
     let notice = |net: &mut Net| {
         let mut out = [0; MAX_DATAGRAM_BYTES];
-        let length = net.core(0).seal_for_clerk(id(1), b"notice", &mut out).unwrap().1;
+        let length = net.core(0).seal(id(1), &bare, &mut out).unwrap().1;
         out[..length].to_vec()
     };
     let opened = |channel: &mut ClerkChannel<_>, datagram: &[u8]| {
         channel.open(&mut datagram.to_vec()).map(|(envelope, frames)| (envelope.from, frames.to_vec()))
     };
-    for (datagram, frames) in [(vote, &b"vote"[..]), (notice(&mut net), b"notice")] {
+    for (datagram, frames) in [(vote, &b"vote"[..]), (notice(&mut net), &bare)] {
         assert_eq!(opened(receiver, &datagram), Some((id(0), frames.to_vec())));
         assert_eq!(opened(receiver, &datagram), None);
     }
