@@ -430,6 +430,7 @@ impl Venue {
         let (checks, handled) = (CHECKS.get(), Cell::new(inputs.len() as u64));
         let worked_ms = || ((2 * (CHECKS.get() - checks) + handled.get()) * self.check_us).div_ceil(2000);
         let synced_at = || now + worked_ms() + (disk.syncs() - syncs) * self.plan.sync_ms;
+        clerk.read_ahead(&inputs);
         inputs.into_iter().for_each(|input| clerk.take(input, clocks));
         let due = clerk.poll(clocks, &mut |output| {
             handled.set(handled.get() + 1);

@@ -165,6 +165,8 @@ impl Shared {
             let mut datagrams = Vec::new();
             let (emptied, has_more) = self.socket.read(&self.clocks, |read| datagrams.append(read));
             std::mem::swap(&mut inputs, &mut lock(&self.inputs));
+            clerk.read_ahead(&datagrams);
+            clerk.read_ahead(&inputs);
             for input in datagrams.into_iter().chain(inputs.drain(..)) {
                 match input {
                     Input::ReadUntil(time) => batches_until = Some(time),

@@ -1,20 +1,24 @@
 //! The batches that a clerk has lately seen, by the names that short messages give them. Nothing rests on it but the
 //! guess of what a message says, which that message's signature or ballot then checks.
 
-use std::collections::VecDeque;
+use std::cell::OnceCell;
+use std::collections::{BTreeMap, VecDeque};
 
 use evencast_batch::crypto::Hash;
 use evencast_types::{NodeId, Sequence, WallTime};
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::slot::{self, STUCK, Slot};
 use crate::{Entry, Row};
 
 const MOST_PER_PUBLISHER: usize = 4096;
+const MOST_PER_SLOT: usize = 1 << 15;
+const MOST_SLOTS: usize = 512;
 /// A print names one of a publisher's last so many batches. Its reader may have newer ones, and so looks further back.
 const WRITTEN_DEPTH: usize = 32;
 const READ_DEPTH: usize = 4 * WRITTEN_DEPTH;
-/// A publisher whose batches have been misread, or could be, is named by prints for up to so long, which is an hour.
+/// A publisher whose batches have been misread is named by prints for up to so long, which is an hour.
 const MISREAD_FOR: Slot = 72_000;
 
 /// Sixteen bits of a hash. Nobody who does not know the salt can make two batches with the same.
@@ -50,17 +54,36 @@ struct Seen {
     came: Slot,
 }
 
+/// The batches whose instants are in one slot. A leader looks each up once for every clerk, so they lie side by side.
 #[derive(Default)]
-struct Chain {
-    /// In order of end and hash.
-    seen: VecDeque<Seen>,
-    misread_until: Slot,
+struct Sheet {
+    entries: Vec<Entry>,
+    /// The same in order, and where each publisher's begin, by id.
+    sorted: OnceCell<(Vec<Entry>, Vec<u32>)>,
+}
+
+impl Sheet {
+    fn nth(&self, publisher: NodeId, nth: u32) -> Option<Entry> {
+        let (entries, firsts) = self.sorted.get_or_init(|| {
+            let (mut entries, mut firsts) = (self.entries.clone(), Vec::new());
+            entries.sort_unstable_by_key(Entry::row);
+            entries.dedup();
+            for (at, entry) in (0..).zip(&entries) {
+                firsts.resize(entry.publisher.index() + 1, at);
+            }
+            (entries, firsts)
+        });
+        let found = entries.get(*firsts.get(publisher.index())? as usize + nth as usize);
+        found.filter(|it| it.publisher == publisher).copied()
+    }
 }
 
 #[derive(Default)]
 pub struct RowIndex {
-    /// By id.
-    chains: Vec<Chain>,
+    /// By id, and then in order of end and hash.
+    chains: Vec<VecDeque<Seen>>,
+    misread_until: FxHashMap<NodeId, Slot>,
+    sheets: BTreeMap<Slot, Sheet>,
     /// The first slot that the tape has not decided.
     pub taped: Slot,
 }
@@ -68,12 +91,8 @@ pub struct RowIndex {
 impl RowIndex {
     /// The batch must be well signed.
     pub fn add(&mut self, Row { publisher, end, hash }: Row, instant: WallTime, now: WallTime) {
-        self.chains.resize_with(self.chains.len().max(publisher.index() + 1), Chain::default);
-        let Chain { seen, misread_until } = &mut self.chains[publisher.index()];
-        // A slot's batches are found by their instants, which an honest chain keeps in order.
-        if seen.back().is_some_and(|it| it.end < end && it.instant > instant) {
-            *misread_until = self.taped.max(slot::of(now)) + MISREAD_FOR;
-        }
+        self.chains.resize_with(self.chains.len().max(publisher.index() + 1), VecDeque::new);
+        let seen = &mut self.chains[publisher.index()];
         while seen.front().is_some_and(|it| it.came + STUCK < self.taped) || seen.len() >= MOST_PER_PUBLISHER
         {
             seen.pop_front();
@@ -83,7 +102,28 @@ impl RowIndex {
             seen.push_back(new);
         } else if let Err(at) = seen.binary_search_by_key(&(end, hash), |it| (it.end, it.hash)) {
             seen.insert(at, new);
+        } else {
+            return;
         }
+        while let Some(old) = self.sheets.first_entry().filter(|it| *it.key() + STUCK < self.taped) {
+            old.remove();
+        }
+        let slot = slot::of(instant);
+        let has_room = self.sheets.len() < MOST_SLOTS || self.sheets.contains_key(&slot);
+        if has_room && slot + STUCK >= self.taped && slot <= slot::of(now) + STUCK {
+            let sheet = self.sheets.entry(slot).or_default();
+            if sheet.entries.len() < MOST_PER_SLOT {
+                sheet.entries.push(Entry { publisher, end, hash, time: instant });
+                sheet.sorted.take();
+            }
+        }
+    }
+
+    /// As [`crate::Desk::read_ahead`], before their batches are added.
+    pub fn read_ahead(&self, publishers: &[NodeId]) {
+        let chains = publishers.iter().filter_map(|id| self.chains.get(id.index()));
+        let ends = chains.filter_map(|it| Some(it.front()?.came ^ it.back()?.end.0));
+        std::hint::black_box(ends.fold(0, |sum, it| sum ^ it));
     }
 
     /// The entry's time is the batch's instant.
@@ -92,24 +132,20 @@ impl RowIndex {
     }
 
     fn find_within(&self, name: RowName, depth: usize) -> Option<Entry> {
-        let (RowName::Nth { publisher, .. } | RowName::Printed { publisher, .. }) = name;
-        let seen = &self.chains.get(publisher.index())?.seen;
-        let found = match name {
-            RowName::Nth { slot, nth, .. } => {
-                let first = seen.partition_point(|it| it.instant < slot::start(slot));
-                seen.get(first + nth as usize).filter(|it| slot::of(it.instant) == slot)
+        match name {
+            RowName::Nth { publisher, slot, nth } => self.sheets.get(&slot)?.nth(publisher, nth),
+            RowName::Printed { publisher, salt, print } => {
+                let mut latest = self.chains.get(publisher.index())?.iter().rev().take(depth);
+                let found = latest.find(|it| print_of(&it.hash, salt) == print)?;
+                Some(Entry { publisher, end: found.end, hash: found.hash, time: found.instant })
             }
-            RowName::Printed { salt, print, .. } => {
-                seen.iter().rev().take(depth).find(|it| print_of(&it.hash, salt) == print)
-            }
-        };
-        found.map(|it| Entry { publisher, end: it.end, hash: it.hash, time: it.instant })
+        }
     }
 
     /// As [`Self::find`], if a reader is likely to find `row` by that name too.
     pub(super) fn confirm(&self, name: RowName, row: &Row) -> Option<Entry> {
-        let is_misread = self.chains.get(row.publisher.index())?.misread_until > self.taped;
-        if is_misread && matches!(name, RowName::Nth { .. }) {
+        let is_misread = || self.misread_until.get(&row.publisher).is_some_and(|&it| it > self.taped);
+        if matches!(name, RowName::Nth { .. }) && is_misread() {
             return None;
         }
         self.find_within(name, WRITTEN_DEPTH).filter(|it| it.row() == *row)
@@ -117,8 +153,6 @@ impl RowIndex {
 
     /// A reader has taken another of this publisher's batches for the one that was meant.
     pub(super) fn note_misread(&mut self, publisher: NodeId) {
-        if let Some(chain) = self.chains.get_mut(publisher.index()) {
-            chain.misread_until = self.taped + MISREAD_FOR;
-        }
+        self.misread_until.insert(publisher, self.taped + MISREAD_FOR);
     }
 }
