@@ -33,7 +33,7 @@ struct Session {
     address: SocketAddrV4,
     greeter: Greeter,
     cipher: RwLock<Option<<Production as Suite>::Cipher>>,
-    counters: [AtomicU64; 3],
+    counters: [AtomicU64; Lane::Notice as usize],
 }
 
 impl Session {
