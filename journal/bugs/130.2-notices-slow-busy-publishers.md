@@ -1,4 +1,4 @@
-# 130.2: Notices make busy publishers' orders late on slow hosts (open)
+# 130.2: Notices make busy publishers' orders late on slow hosts
 
 A tester, a model, found it as the second reader of the tests that the fix of [83.5](83.5-flooded-publisher-loses-its-place.md) changed.
 
@@ -12,5 +12,6 @@ A tester, a model, found it as the second reader of the tests that the fix of [8
 
 **Cause.** Every batch now costs each clerk a notice too. This was not traced further.
 
-## State
-It is open, and no fix was tried. The former test is back with its own hosts, load and limits, as the expected failure `so_do_they_on_hosts_that_are_a_third_slower` in `testbed/sim/tests/overload.rs`.
+**Fix.** On wire 5, notices go to the clerk's own socket and thread, and the core thread never sees them. The simulator charges only the core thread, so this holds for a host that has a core to spare for its clerk. At a slowdown of 60, 95.5% of the orders are now timely, which is only just enough. Wire 4 is as it was.
+
+**Test.** `so_do_they_on_hosts_that_are_a_third_slower` in `testbed/sim/tests/overload.rs`, with its hosts, load and limits unchanged.

@@ -146,11 +146,10 @@ fn busy_publishers_meet_their_rations_by_batching_and_then_refuse_hardly_any() {
     assert!(busy_publishers_are_timely_and_hardly_refused(45));
 }
 
-/// These hosts kept up while busy publishers sent no notices.
+/// 130.2. Notices on the core thread made these hosts fall behind.
 #[test]
-#[should_panic(expected = "open bug 130.2")]
 fn so_do_they_on_hosts_that_are_a_third_slower() {
-    assert!(busy_publishers_are_timely_and_hardly_refused(60), "open bug 130.2");
+    assert!(busy_publishers_are_timely_and_hardly_refused(60));
 }
 
 #[test]
