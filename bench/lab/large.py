@@ -203,8 +203,8 @@ def judge(args: argparse.Namespace) -> None:
         ("nodes without the last block", tape["nodes_without_last_block"], 0),
         ("versions of the last block", tape["versions_of_last_block"], 1),
         (
-            "seconds to confirm at p99, of all",
-            report["extra"]["traders"]["confirmation_us"]["p99"] / 1e6,
+            "seconds to confirm at p99",
+            others["confirmation_us"]["p99"] / 1e6,
             1.5,
         ),
         ("share untimely before the faults", 1 - phases["before"], 0.001),

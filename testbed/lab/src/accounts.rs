@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use evencast_measure::report::{EstimateError, ProbeRates};
 use evencast_measure::{EstimateErrors, Micros, Plan, Report, Spread};
+use evencast_types::NodeId;
 use evencast_world::{Action, Phase, Venue};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
@@ -75,6 +76,7 @@ impl Accounts<'_> {
                 "orders": real.orders,
                 "refused": real.refused,
                 "missing": real.deliveries.missing,
+                "confirmation_us": self.confirmations(|node| !reckoned.troubled[node.index()]).quantiles(),
                 "head_start_us": real.head_start_us,
                 "head_start_less_lateness_us": punctual.head_start_us,
                 "unqueued_head_start_us": real.unqueued_head_start_us,
@@ -198,15 +200,26 @@ impl Accounts<'_> {
         })
     }
 
+    /// From submitting each order at one of these nodes until it was confirmed.
+    fn confirmations(&self, counts: impl Fn(NodeId) -> bool) -> Spread {
+        let mut spread = Spread::default();
+        for (_, fate) in
+            self.seen.venue.orders.iter().zip(self.seen.fates).filter(|it| counts(it.0.publisher))
+        {
+            if let (Some((at_ns, Step::Confirmed(_))), Some(submitted_ns)) = (fate.outcome, fate.submitted_ns)
+            {
+                spread.add(at_ns as i64 - submitted_ns as i64, 1);
+            }
+        }
+        spread
+    }
+
     fn traders(&self, last_subscriber: &Spread) -> Value {
-        let (mut counts, mut confirmation) = (Map::new(), Spread::default());
+        let (mut counts, confirmation) = (Map::new(), self.confirmations(|_| true));
         let mut add = |name: &str| add_up(counts.entry(name).or_insert(Value::Null), 1.into());
         for fate in self.seen.fates {
             add(match (fate.outcome, fate.submitted_ns) {
-                (Some((at_ns, Step::Confirmed(_))), Some(submitted_ns)) => {
-                    confirmation.add(at_ns as i64 - submitted_ns as i64, 1);
-                    "confirmed"
-                }
+                (Some((_, Step::Confirmed(_))), Some(_)) => "confirmed",
                 (Some((_, Step::Refused(_))), _) => "refused",
                 (Some((_, Step::NotSent)), _) | (_, None) => "not_sent",
                 _ => "unknown",

@@ -74,6 +74,8 @@ pub(crate) struct Reckoned {
     pub all: Both<Outcome>,
     /// Without the nodes that were ever cut off or lost, as publishers or as readers.
     pub others: Option<Both<Report>>,
+    /// By id: whether the node was ever cut off or lost.
+    pub troubled: Vec<bool>,
     /// From each batch's submission until the last honest subscriber to get it had it.
     pub last_subscriber: Spread,
 }
@@ -139,13 +141,14 @@ impl Reckoning<'_> {
             views.par_iter_mut().zip(by_view).for_each(record);
         }
 
+        let troubled = views.last().map(|view| view.left_out.clone()).unwrap_or_default();
         let mut outcomes =
             views.into_par_iter().map(|view| view.meter.finish()).collect::<Vec<_>>().into_iter();
         let mut both = || Some(Both { real: outcomes.next()?, punctual: outcomes.next()?.report });
         let mut all = both().expect("there are two views of all");
         all.real.report.interrupted += interrupted;
         let others = both().map(|Both { real, punctual }| Both { real: real.report, punctual });
-        Reckoned { all, others, last_subscriber }
+        Reckoned { all, others, troubled, last_subscriber }
     }
 
     fn views(&self) -> Vec<View> {

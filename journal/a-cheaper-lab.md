@@ -1,0 +1,33 @@
+# A cheaper lab, and the next large runs
+
+**The problem.** A study put the lab at 0.39 cores for each daemon at 20,000 orders/s, which is more than the daemon should take. It measured 4.6 us a packet in the router, 7.5 in a courier, 1.1 in a tap, and 5.8 us an order in a subscriber. A run of 1,000 daemons for 80 s would also have sent 1.6 billion read times to one machine.
+
+**The floor** is the kernel's own work: one packet socket's send, the host's IP and UDP layers, and one wake-up. Only the wake-up can be shared between packets.
+
+## What is sampled
+
+| Option | Verdict |
+|---|---|
+| Time one host in eight, whoever it is | No. The early side is the earliest colluder's read, so leaving colluders out would weaken the measure |
+| Tap every host, and hand all of them their packets in bunches | No. The bunch would be in every read time, and the target is 1 ms at p50 |
+| **Time every colluder and one honest node in eight. The rest get bunches, and have no subscriber and no tap** | Chosen. The timed hosts get each packet at its own time, as before |
+| A router thread for each four hosts | Not built. The router is the cheapest part, and routers' budgets and the exchange are shared state. Only the busiest publisher's machine needs more, and `--flow capped` keeps each share to 2% |
+
+An untimed host gets its datagrams each 0.5 ms, stamped with when they were due, so it sees no queue. Probes are not bunched, since its kernel answers those at once. A bunch gives way to any timed frame that falls due. Its node is checked by the hash of its last block, which covers every order. What the sample cannot show is a node that holds the right tape and hands its subscribers something else, or hands it over late.
+
+## The question that only more machines can answer
+
+One machine shows that a member can carry the flow of 4,000 played peers, and that real clerks can agree among played publishers. It cannot show **whether the repair, the following of blocks and the polling of thousands of real daemons stay stable when they all react to one fault at once**. Played peers never ask for repair, never switch feeds and never fall behind. The simulator has all of that, but no shared kernel, disk or scheduler, and it was kinder than every real run so far.
+
+So: do 1,000 daemons at 20,000 orders/s, and 4,000 at 2,000, meet the limits that `bench/lab/large.py` judges, while a clerk's machine loses power and Asia is cut off? And do 4,000 take orders within two minutes of a cold start?
+
+| Run | Machines of 8 cores | Daemons on each | The busiest machine's share |
+|---|---|---|---|
+| `full` | 200 | 3 to 6 | 2.4% |
+| `wide` | 250 | 9 to 23 | 2.5% |
+
+Those seats are of seed 7101, by `lab run --seats`. Run `full` with `--nodes 60 --count 12` first, since nothing here has crossed a real network since the wire changed. Only the first machine works on the report, so the others can go once their parts have ended.
+
+## The rehearsal
+
+`large.py full rehearse --count 6 --nodes 14 --rate 100 --sample 3` ran six hubs on loopback, on six shared cores. It killed a clerk's hub at 32.1 s, which was back 5.4 s later with empty disks, and then cut Asia off. No promise was broken, nothing was refused outside the cut, and all nodes had one last block. It missed three limits of time, with a lab that was 174 ms late at p99, which says nothing of the product. A killed hub loses its disks, so a real power cut, which keeps the synced part, was not rehearsed.
