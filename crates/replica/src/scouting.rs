@@ -1,6 +1,8 @@
 //! The briefs that wait say which batches the stream lacks, and their sender has those. So the stream's own repair is
 //! told to fetch them, for all those blocks at once. One lost batch then costs one batch, and not a whole entry.
 
+use std::collections::BTreeMap;
+
 use evencast_tape::Ledger;
 use evencast_types::{NodeId, Sequence};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -27,8 +29,8 @@ pub(crate) struct Scouting {
     next: u64,
     /// Where the chains that those briefs have moved end.
     ends: FxHashMap<NodeId, Sequence>,
-    /// The first blocks of the entries whose batches the stream has been told to fetch.
-    sought: Vec<u64>,
+    /// By each entry's first block, the batches that the stream has been told to fetch.
+    sought: BTreeMap<u64, Vec<Lacked>>,
     pub lacked: Vec<Lacked>,
 }
 
@@ -39,7 +41,7 @@ impl Scouting {
             (self.peer, self.next) = (peer, ledger.blocks());
             self.ends.clear();
         }
-        self.sought.retain(|&first| (ledger.blocks()..self.next).contains(&first));
+        self.sought.retain(|&first, _| (ledger.blocks()..self.next).contains(&first));
         while self.lacked.len() < MOST_LACKED
             && let Some((brief, empty)) = follower.brief(peer, self.next).and_then(Entry::decode_brief)
             && brief.first() == self.next
@@ -53,14 +55,21 @@ impl Scouting {
             let lacking = Vec::from_iter(places.iter().filter(lacks).take(MOST_LACKED));
             // If most are lacking, the whole entry is cheaper.
             if (1..=places.len() / 2).contains(&lacking.len()) {
-                self.lacked.extend(lacking.iter().map(|&&(publisher, end)| Lacked { peer, publisher, end }));
-                self.sought.push(self.next);
+                let lacked = lacking.iter().map(|&&(publisher, end)| Lacked { peer, publisher, end });
+                self.lacked.extend(lacked.clone());
+                self.sought.insert(self.next, lacked.collect());
             }
             self.next = brief.certificate().tip().blocks;
         }
     }
 
     pub fn has_sought(&self, first: u64) -> bool {
-        self.sought.contains(&first)
+        self.sought.contains_key(&first)
+    }
+
+    /// Whether that peer's brief of the entry still cannot be read, which is far cheaper to learn so than by trying.
+    pub fn awaits(&self, peer: NodeId, first: u64, stream: &impl Stream) -> bool {
+        let mut sought = self.sought.get(&first).into_iter().flatten();
+        sought.any(|it| it.peer == peer && stream.batch_ending(it.publisher, it.end).is_none())
     }
 }

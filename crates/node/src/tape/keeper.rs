@@ -1,5 +1,6 @@
 //! Keeps the replica, the venue's time and the hold, and looks after the clerk. It has no clock or thread of its own.
 
+use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering;
@@ -26,6 +27,8 @@ pub(super) const TURN: Duration = Duration::from_millis(20);
 /// While the core has no room for what is final.
 const QUICK_TURN: Duration = Duration::from_millis(5);
 const TEND_EVERY: Duration = Duration::from_millis(50);
+/// For their round trips' sake. It sorts every peer.
+const LIST_EVERY: Duration = Duration::from_secs(2);
 const SYNC_EVERY: Duration = Duration::from_millis(500);
 /// A node that is merely behind may stand among clerks who left long ago. It hears of later blocks in this time.
 const HOPELESS_AFTER: Duration = Duration::from_secs(5);
@@ -78,6 +81,8 @@ pub(super) struct Keeper {
     synced_at: Instant,
     sync_error: Option<String>,
     started_at: Instant,
+    /// Zero once the peers or the clerks have changed.
+    listed_at: Instant,
     tended_at: Instant,
     /// When it last seemed that the tape could go on without the signers.
     hopeful_at: Instant,
@@ -86,9 +91,12 @@ pub(super) struct Keeper {
 struct Logged<'a>(&'a evencast_store::Reader, &'a Outlook, &'a AtHand);
 
 impl Stream for Logged<'_> {
-    fn batch_ending(&self, publisher: NodeId, end: Sequence) -> Option<Batch> {
+    fn batch_ending(&self, publisher: NodeId, end: Sequence) -> Option<Cow<'_, Batch>> {
         let logged = || self.0.batch_after(publisher, Sequence(end.0.checked_sub(1)?)).ok()?;
-        self.2.get(publisher, end).cloned().or_else(|| logged().filter(|batch| batch.header().end() == end))
+        self.2
+            .get(publisher, end)
+            .map(Cow::Borrowed)
+            .or_else(|| logged().filter(|batch| batch.header().end() == end).map(Cow::Owned))
     }
 
     fn has_started(&self) -> bool {
@@ -139,6 +147,7 @@ impl Keeper {
             synced_at: Instant::ZERO,
             sync_error: None,
             started_at: now,
+            listed_at: Instant::ZERO,
             tended_at: Instant::ZERO,
             hopeful_at: now,
         };
@@ -163,6 +172,10 @@ impl Keeper {
         match input {
             Input::Outlook(outlook) => {
                 self.replica.set_roster(Arc::clone(&outlook.roster));
+                let ids = |it: &Outlook| Vec::from_iter(it.peers.iter().map(|it| it.0));
+                if ids(&outlook) != ids(&self.outlook) {
+                    self.listed_at = Instant::ZERO;
+                }
                 (self.outlook, self.tended_at) = (outlook, Instant::ZERO);
                 self.list_peers();
             }
@@ -358,6 +371,11 @@ impl Keeper {
     }
 
     fn list_peers(&mut self) {
+        let now = self.machine.now().mono;
+        if self.listed_at > Instant::ZERO && now < self.listed_at + LIST_EVERY {
+            return;
+        }
+        self.listed_at = now;
         let peer = |&(id, round_trip)| Peer { id, round_trip, is_clerk: self.terms.clerks.contains(&id) };
         self.replica.set_peers(self.outlook.peers.iter().map(peer).collect());
     }
@@ -426,6 +444,9 @@ impl Keeper {
         let unheard_for = self.parts().filter(|&it| it > 1).map_or(Duration::ZERO, |it| 2 * ASK_EVERY * it);
         let least = if now < self.started_at + unheard_for { terms.reach } else { Duration::ZERO };
         self.clerking.tell_claims(now, || self.claims.venue_reach(roster).max(least), may_go_short_handed);
+        if terms.clerks != self.terms.clerks {
+            self.listed_at = Instant::ZERO;
+        }
         if terms != self.terms {
             self.desk.terms.store(Some(Arc::new(terms.clone())));
             (self.desk.wake_core)();

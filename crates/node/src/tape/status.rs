@@ -74,10 +74,10 @@ impl TimeToFinal {
         [50, 75, 100, 150, 200, 300, 400, 500, 600, 800, 1000, 2000, 5000, 30_000];
 
     pub(super) fn add(&mut self, now: WallTime, batch: &Header) {
-        let wait = now - batch.instant;
-        let bucket = Self::BOUNDS_MS.partition_point(|&ms| Duration::from_millis(ms.into()) < wait);
+        let wait_ns = now.nanos_after(batch.instant).max(0);
+        let bucket = Self::BOUNDS_MS.iter().filter(|&&ms| i64::from(ms) * 1_000_000 < wait_ns).count();
         self.orders[bucket] += u64::from(batch.count);
-        self.sum_s += wait.as_secs_f64() * f64::from(batch.count);
+        self.sum_s += wait_ns as f64 * 1e-9 * f64::from(batch.count);
     }
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use evencast_batch::Suite;
 use evencast_batch::batch::Batch;
-use evencast_tape::Certified;
+use evencast_tape::{Certified, Evidence};
 use evencast_types::{Instant, NodeId};
 
 use super::{Replica, Stream, Trouble};
@@ -69,7 +69,8 @@ impl<S: Suite> Replica<S> {
         }
         let mut unread = None;
         for (peer, form, bytes) in self.follower.ready() {
-            match self.read_entry(form, bytes.clone(), stream) {
+            let is_awaited = form == Form::Bare && self.scouting.awaits(peer, self.ledger.blocks(), stream);
+            match if is_awaited { Ok(None) } else { self.read_entry(form, bytes.clone(), stream) } {
                 Ok(Some(entry)) if entry.is_cut_short() => {
                     self.handle_too_old(now, peer, entry.certified.tip().blocks)
                 }
@@ -118,26 +119,21 @@ impl<S: Suite> Replica<S> {
     }
 
     fn append(&mut self, now: Instant, mut entry: Entry, source: Option<NodeId>) -> bool {
-        let (first, mut after) = (self.ledger.blocks(), self.ledger.clone());
-        let trouble = match after.append::<S>(&entry.certified, &self.roster) {
-            Ok([.., last]) => {
-                let hold_us = last.hold_us;
+        let first = self.ledger.blocks();
+        let trouble = match self.ledger.admit::<S>(Evidence::Blocks(&entry.certified), &self.roster) {
+            Ok(()) => {
                 entry.start_at(first);
-                match self.keep(now, &entry) {
-                    Ok(()) => {
-                        let patience = entry.next_due_within();
-                        (self.hold_us, self.is_fed_here) = (Some(hold_us), source.is_none());
-                        self.appended.push(entry);
-                        self.move_to(now, after, source, patience);
-                        return true;
-                    }
-                    Err(error) => {
-                        self.fail(now, &error);
-                        return false;
-                    }
+                if let Err(error) = self.keep(now, &entry) {
+                    self.fail(now, &error);
+                    return false;
                 }
+                let blocks = self.ledger.replay(&entry.certified).expect("it was admitted");
+                (self.hold_us, self.is_fed_here) = (blocks.last().map(|it| it.hold_us), source.is_none());
+                self.handle_move(now, source, entry.next_due_within());
+                self.appended.push(entry);
+                return true;
             }
-            Ok([]) => None,
+            Err(_) if entry.certified.tip().blocks <= first => None,
             Err(why) => Trouble::of(why, first),
         };
         match source {
