@@ -498,9 +498,8 @@ impl Roster {
     /// The `count` members that the seed ranks first for `purpose`. A member who joins or leaves
     /// changes at most one place in the draw.
     pub fn draw(&self, purpose: &[u8], count: usize) -> Vec<NodeId> {
-        let mut stream = blake3::Hasher::new_keyed(&self.seed).update(purpose).finalize_xof();
         let mut lots = vec![0; self.by_id.len() * 8];
-        stream.fill(&mut lots);
+        self.lots(purpose).fill(&mut lots);
         let lots = lots.as_chunks::<8>().0;
         let mut ranked: Vec<_> =
             self.ids.iter().map(|&id| (u64::from_le_bytes(lots[id.index()]), id)).collect();
@@ -510,6 +509,31 @@ impl Roster {
         }
         ranked.sort_unstable();
         ranked.into_iter().map(|(_, id)| id).collect()
+    }
+
+    /// Whether `id` is among the first `count` of that draw, once `left_out` is. It stops as soon as so many rank before
+    /// `id`, which for most members is after a few hundred lots, however large the venue.
+    pub fn is_drawn(&self, purpose: &[u8], count: usize, id: NodeId, left_out: NodeId) -> bool {
+        const AT_ONCE: usize = 128;
+        let (mut stream, mut own, mut lots) = (self.lots(purpose), [0; 8], [[0; 8]; AT_ONCE]);
+        stream.set_position(8 * id.index() as u64);
+        stream.fill(&mut own);
+        let mut before = 0;
+        for ids in self.ids.chunk_by(|a, b| a.index() / AT_ONCE == b.index() / AT_ONCE) {
+            stream.set_position((ids[0].index() / AT_ONCE * AT_ONCE * 8) as u64);
+            stream.fill(lots.as_flattened_mut());
+            let rank = |it: NodeId| (u64::from_le_bytes(lots[it.index() % AT_ONCE]), it);
+            before +=
+                ids.iter().filter(|&&it| it != left_out && rank(it) < (u64::from_le_bytes(own), id)).count();
+            if before >= count {
+                return false;
+            }
+        }
+        id != left_out && self.member(id).is_some()
+    }
+
+    fn lots(&self, purpose: &[u8]) -> blake3::OutputReader {
+        blake3::Hasher::new_keyed(&self.seed).update(purpose).finalize_xof()
     }
 }
 
@@ -522,4 +546,28 @@ fn first_digest<'a>(name: &str, seed: &[u8; 32], members: impl Iterator<Item = &
         }
     }
     hasher.finalize().into()
+}
+
+#[test]
+fn one_member_learns_whether_it_is_drawn_without_the_whole_draw() {
+    let member = |id: u16| {
+        let [high, low] = id.to_be_bytes();
+        let (keys, address) =
+            (vec![PublicKey(blake3::hash(&[high, low]).into())], format!("10.0.{high}.{low}:7400"));
+        Member {
+            id: NodeId(id),
+            name: id.to_string(),
+            keys,
+            address: address.parse().unwrap(),
+            gateway: None,
+        }
+    };
+    let members = (1..900).filter(|id| id % 7 != 0 && !(256..384).contains(id)).map(member).collect();
+    let roster = Roster::new("venue".into(), [3; 32], Rules::default(), members, Vec::new()).unwrap();
+    let whole = roster.draw(b"purpose", 41);
+    for left_out in [whole[0], whole[40], NodeId(7)] {
+        let mut drawn = Vec::from_iter(whole.iter().copied().filter(|&it| it != left_out).take(40));
+        drawn.sort_unstable();
+        assert!((0..1000).map(NodeId).filter(|&it| roster.is_drawn(b"purpose", 40, it, left_out)).eq(drawn));
+    }
 }

@@ -17,10 +17,16 @@ const MOST_ASSESSORS: usize = 128;
 /// The least time between rounds. It is small beside the trip back to the publisher.
 const TELL_EVERY: Duration = Duration::from_millis(25);
 
+/// The purpose of the draw of a publisher's assessors, and how many it has.
+fn draw_for(roster: &Roster, publisher: NodeId) -> (Vec<u8>, usize) {
+    let count = (roster.ids().len().saturating_sub(1) / 4).clamp(FEWEST_ASSESSORS, MOST_ASSESSORS);
+    ([b"assessors", &publisher.0.to_le_bytes()[..]].concat(), count)
+}
+
 /// In order of id. In a small venue they are all the other members.
 pub(crate) fn assessors_of(roster: &Roster, publisher: NodeId) -> Vec<NodeId> {
-    let count = (roster.ids().len().saturating_sub(1) / 4).clamp(FEWEST_ASSESSORS, MOST_ASSESSORS);
-    let mut ids = roster.draw(&[b"assessors", &publisher.0.to_le_bytes()[..]].concat(), count + 1);
+    let (purpose, count) = draw_for(roster, publisher);
+    let mut ids = roster.draw(&purpose, count + 1);
     ids.retain(|&id| id != publisher);
     ids.truncate(count);
     ids.sort_unstable();
@@ -50,7 +56,11 @@ impl Assessor {
     }
 
     pub fn handle_advance(&mut self, context: &Context, publisher: NodeId) {
-        let is_drawn = || assessors_of(&context.roster, publisher).contains(&context.me);
+        // A node that falls behind asks this of every publisher at once.
+        let is_drawn = || {
+            let (purpose, count) = draw_for(&context.roster, publisher);
+            context.roster.is_drawn(&purpose, count, context.me, publisher)
+        };
         if self.limited.contains(&publisher)
             || !context.rationer.pressure().is_zero()
                 && (context.rationer.tape.pace == TapePace::Starved
