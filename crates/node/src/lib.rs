@@ -63,7 +63,6 @@ pub use tuning::SPIN;
 /// it from the main thread before any other has started.
 pub fn run(config_file: &Path, parts: Parts) -> anyhow::Result<()> {
     abort_on_panic();
-    evencast_sys::host::map_code_with_huge_pages();
     let (driver, mut chores) = start::assemble(config_file, parts)?;
     supervise(&mut chores, || driver.run())
 }

@@ -2,7 +2,6 @@
 
 pub mod checks;
 pub mod clock;
-mod code_pages;
 mod inbox;
 mod link;
 pub mod option;
@@ -19,7 +18,6 @@ pub mod udp;
 mod wait;
 mod xdp;
 
-pub use code_pages::map_code_with_huge_pages;
 pub use inbox::{Inbox, Received};
 pub use link::{LinkSocket, PACKET_HEADER_BYTES, packet_header};
 pub use placement::{Partner, lower_priority};
