@@ -54,6 +54,8 @@ pub struct Checkers {
     helpers: Vec<JoinHandle<()>>,
     /// In order of arrival, each with whether it was put on the bench.
     tasks: VecDeque<(Arc<Unchecked>, bool)>,
+    /// The first word of each one's key. A helper may be writing to the task itself.
+    keys: VecDeque<u64>,
     /// How many of those are from the group before.
     overdue: usize,
 }
@@ -63,7 +65,7 @@ impl Checkers {
     pub fn new(most: usize) -> Self {
         let (waiting, sleepers) = (ArrayQueue::new(MOST_WAITING), ArrayQueue::new(most.max(1)));
         let bench = Arc::new(Bench { waiting, sleepers, is_closed: false.into() });
-        Self { bench, most, helpers: Vec::new(), tasks: VecDeque::new(), overdue: 0 }
+        Self { bench, most, helpers: Vec::new(), tasks: VecDeque::new(), keys: VecDeque::new(), overdue: 0 }
     }
 
     /// While this holds, call [`Self::end_group`] again, whether or not more datagrams have come.
@@ -73,12 +75,14 @@ impl Checkers {
 
     pub fn add(&mut self, signature: Unchecked) {
         let (task, has_help) = (Arc::new(signature), self.awake() > 0);
-        let of_key = self.tasks.iter().filter(|(other, _)| other.key == task.key);
+        let key = u64::from_le_bytes(*task.key.0.first_chunk().expect("a key is 32 bytes"));
+        let of_key = self.keys.iter().filter(|&&other| other == key);
         // Most come alone, and are not worth a place on the bench.
         let is_shared = (has_help || (self.most > 0 && self.has_any()))
             && of_key.count() < MOST_FOR_KEY
             && self.bench.waiting.push(Arc::clone(&task)).is_ok();
         self.tasks.push_back((task, is_shared));
+        self.keys.push_back(key);
         if self.bench.waiting.len() >= WORTH_WAKING + WORTH_ANOTHER * self.awake() {
             self.wake();
         }
@@ -95,6 +99,7 @@ impl Checkers {
             }
             take(task);
             self.tasks.pop_front();
+            self.keys.pop_front();
             self.overdue = self.overdue.saturating_sub(1);
         }
         self.overdue = self.tasks.len();

@@ -82,6 +82,8 @@ pub trait Suite: Send + Sync + 'static {
     fn verify(key: &PublicKey, digest: &Hash, signature: &Signature) -> bool;
     /// These members' signatures will come again and again.
     fn follow_roster(_roster: &Roster) {}
+    /// Begins to load `cipher` into the cache.
+    fn read_ahead(_cipher: &Self::Cipher) {}
 }
 
 /// Noise KK, AES-128-GCM and Ed25519 under the rules of ZIP 215, by which all checkers agree.
@@ -133,6 +135,10 @@ impl Suite for Production {
 
     fn verify(key: &PublicKey, digest: &Hash, signature: &Signature) -> bool {
         verify(key, digest, signature)
+    }
+
+    fn read_ahead(cipher: &Self::Cipher) {
+        std::hint::black_box(cipher.algorithm());
     }
 
     fn follow_roster(roster: &Roster) {

@@ -4,15 +4,18 @@
 //! the heads, so the driver can write to subscribers at once. The log, repair, finality and the estimator hear of the
 //! batches when the landing is dropped. It borrows the core, so none of them can meet a chain in between.
 
+use std::hint::black_box;
 use std::ops::Deref;
 use std::sync::{Arc, OnceLock};
 
 use evencast_types::{Arrival, Now, PublicKey, Roster};
+use smallvec::SmallVec;
 
 use super::Core;
 use crate::crypto::Suite;
 use crate::store::{Record, Store};
 use crate::stream::Checked;
+use crate::wire::Datagram;
 use crate::wire::batch::Batch;
 
 /// A timed batch that waits for its signature to be checked.
@@ -109,6 +112,27 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.unchecked = Some(std::mem::take(unchecked));
         self.handle_datagram(arrived, datagram);
         *unchecked = self.unchecked.take().expect("it was just put there");
+    }
+
+    /// Loads what these datagrams will need, all at once, so that their cache misses overlap. Nothing changes.
+    pub fn read_group_ahead<'a>(&self, datagrams: impl Iterator<Item = &'a [u8]>) {
+        let sender = |datagram| match Datagram::decode(datagram)? {
+            Datagram::Sealed(envelope) => Some(envelope.from).filter(|&it| self.context.has_chain(it)),
+            _ => None,
+        };
+        let senders: SmallVec<[_; 64]> = datagrams.filter_map(sender).collect();
+        for &peer in &senders {
+            self.read_ahead(peer);
+            black_box((
+                self.streams.final_head(peer).end,
+                self.context.roster.member(peer).map(|it| it.keys.len()),
+            ));
+        }
+        // These follow pointers that the first pass has loaded.
+        for &peer in &senders {
+            self.sessions.read_cipher_ahead(peer);
+            black_box(self.context.roster.member(peer).and_then(|it| Some(it.keys.last()?.0[0])));
+        }
     }
 
     pub fn landing(&mut self) -> Landing<'_, S, L> {
