@@ -1,17 +1,21 @@
 # Sourced from the repository's root. Installs whatever the checks need and a Debian machine with Rust lacks.
 target_dir=$(realpath -m "${CARGO_TARGET_DIR:-target}")
 venv=$target_dir/venv
+javascript=$target_dir/javascript
 PATH=$target_dir/tools/bin:$PATH:/usr/sbin
 
 install_packages() {
     # Each program that the checks run, and the Debian package that has it.
     local -A packages=(
         [cc]=build-essential
+        [chromium]=chromium
         [chronyd]=chrony
         [dpkg-shlibdeps]=dpkg-dev
         [git]=git
         [ip]=iproute2
         [nft]=nftables
+        [node]=nodejs
+        [npm]=npm
         [openssl]=openssl
         [ping]=iputils-ping
         [prometheus]=prometheus
@@ -50,6 +54,18 @@ install_python() {
     echo "$wanted" >"$venv/installed"
 }
 
+# The JavaScript library's linter and type checker, in $javascript.
+install_javascript() {
+    node --no-warnings --experimental-websocket -e 'WebSocket' 2>/dev/null ||
+        { echo "The tests need Node 20.10 or later, which Debian has from release 13 on." >&2 && return 1; }
+    mkdir -p "$javascript"
+    cp .ci/javascript/* "$javascript"
+    cmp --silent "$javascript/package-lock.json" "$javascript/installed" && return
+    npm ci --prefix "$javascript" --silent --ignore-scripts --no-audit --no-fund
+    cp "$javascript/package-lock.json" "$javascript/installed"
+}
+
 install_packages
+install_javascript
 install_rust_tools
 install_python

@@ -95,6 +95,8 @@ export interface OrderOptions {
   expiresInMs?: number;
 }
 
+export type Receipt = Pick<TapeOrder, "id" | "publisher" | "sequence" | "time_ns"> & { block: number };
+
 /** The order does not count, since it came too late. */
 export class Expired extends Error {}
 /** The order does not count, since the writer had lost its name or its lease. */
@@ -115,10 +117,7 @@ export class Writer {
   /** Why it takes no more orders. To go on, open another. */
   readonly ended: string | null;
   /** Resolves once the order counts, or rejects with one of the four errors above. */
-  submit(
-    order: string | Uint8Array,
-    options?: OrderOptions,
-  ): Promise<Pick<TapeOrder, "id" | "publisher" | "sequence" | "time_ns"> & { block: number }>;
+  submit(order: string | Uint8Array, options?: OrderOptions): Promise<Receipt>;
   /** Await your orders first, since the outcome of any open one is then unknown. */
   close(): void;
 }

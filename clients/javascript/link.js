@@ -1,5 +1,8 @@
 // A node's WebSocket, and the fields of its messages.
 
+/** @import { Options } from "./evencast.js" */
+/** @typedef {any} Message JSON from the node, as docs/client-api.md describes it. */
+
 // A WebSocket cannot be paused. Past this much unread text it is closed, and opened again once that has been read.
 const MOST_UNREAD = 64 << 20;
 const PASSING = ["slow_reader", "shutting_down", "full"];
@@ -12,11 +15,14 @@ export class Rejected extends Error {}
 export class Link {
   #socket;
   #silenceLimitMs;
+  /** @type {string[]} */
   #unread = [];
   #unreadLength = 0;
   #isOver = false;
+  /** @type {(value?: unknown) => void} */
   #wake = () => {};
 
+  /** @param {string} url @param {string[]} requests @param {Options} options */
   constructor(url, requests, { token, silenceLimitMs = 3000, WebSocket = globalThis.WebSocket }) {
     this.#silenceLimitMs = silenceLimitMs;
     if (!WebSocket) throw new TypeError("there is no WebSocket; use Node 22, or run Node 20 with --experimental-websocket");
@@ -34,6 +40,7 @@ export class Link {
     };
   }
 
+  /** @returns {Promise<Message>} */
   async receive() {
     const limitMs = this.#silenceLimitMs;
     if (!this.#unread.length && !this.#isOver) {
@@ -56,7 +63,10 @@ export class Link {
     return message;
   }
 
-  /** Only after a message has come. */
+  /**
+   * Only after a message has come.
+   * @param {string} text
+   */
   send(text) {
     if (!this.#isOver) this.#socket.send(text);
   }
@@ -69,6 +79,7 @@ export class Link {
   }
 }
 
+/** @param {string | string[]} urls */
 export function checked(urls) {
   const list = [urls].flat();
   if (!list.length || !list.every((it) => /^wss?:\/\/./.test(it))) {
@@ -77,14 +88,17 @@ export function checked(urls) {
   return list;
 }
 
+/** @param {number} ms */
 export const pause = (ms) => new Promise((wake) => setTimeout(wake, ms));
 
+/** @param {Message} fields */
 export function order({ base64, ...it }) {
   it.bytes = base64 === undefined ? encoder.encode(it.text) : Uint8Array.from(atob(base64), (it) => it.charCodeAt(0));
   if (it.writer) exact(it.writer, "number", "turn", "since");
   return exact(it, "sequence", "instant_ns", "time_ns", "expires_ns");
 }
 
+/** @param {Message} object @param {string[]} fields */
 export function exact(object, ...fields) {
   for (const field of fields) if (field in object) object[field] = BigInt(object[field]);
   return object;
@@ -92,6 +106,7 @@ export function exact(object, ...fields) {
 
 export const encoder = new TextEncoder();
 
+/** @param {Uint8Array} bytes */
 export function hex(bytes) {
   return Array.from(bytes, (it) => it.toString(16).padStart(2, "0")).join("");
 }

@@ -1,3 +1,5 @@
+/** @import * as Api from "./evencast.js" */
+/** @import { Message } from "./link.js" */
 import { Link, Rejected, checked, exact, order, pause } from "./link.js";
 
 const RETRY_MS = 250;
@@ -5,28 +7,36 @@ const RETRY_MS = 250;
 const MOST_IDLE_BEATS = 3;
 
 export class TooOld extends Rejected {
+  /** @param {number} first */
   constructor(first) {
     super(`the node's tape begins at block ${first}`);
     this.first = first;
   }
 }
 
+/** @implements {Api.Tape} */
 export class Tape {
-  #urls;
-  #options;
+  /** @type {string[]} */
+  #urls = [];
+  /** @type {Api.TapeOptions} */
+  #options = {};
+  /** @type {Link | null} */
   #link = null;
   #at = 0;
+  /** @type {number | undefined} */
   #next;
+  /** @type {string | undefined} */
   #parent;
   #isClosed = false;
   #isReading = false;
   // The nodes that have given a final answer since the last block.
-  #rejections = new Map();
+  #rejections = new Set();
 
+  /** @param {string | string[]} urls @param {Api.TapeOptions} options */
   static async connect(urls, options = {}) {
     const tape = new Tape();
     tape.#urls = checked(urls);
-    tape.#options = { prefixes: [], ...options };
+    tape.#options = { ...options };
     check(tape.#options);
     [tape.#next, tape.#parent] = [options.start, options.parent];
     for (; ; tape.#at++) {
@@ -41,7 +51,7 @@ export class Tape {
   }
 
   get cursor() {
-    return this.#next;
+    return this.#next ?? 0;
   }
 
   close() {
@@ -67,19 +77,20 @@ export class Tape {
   }
 
   async #open() {
-    const { since_ns, prefixes } = this.#options;
+    const { since_ns, prefixes = [] } = this.#options;
     const since = this.#next === undefined && since_ns !== undefined ? `"since_ns":${since_ns},` : "";
     const select = `{"type":"select",${since}"prefixes":${JSON.stringify(prefixes)}}`;
     const requests = [...(since || prefixes.length ? [select] : []), JSON.stringify({ type: "tape", from: this.#next })];
-    this.#link = new Link(this.#urls[this.#at], requests, this.#options);
-    this.#next = Number((await this.#awaitMessage("taping")).next);
+    const link = (this.#link = new Link(this.#urls[this.#at], requests, this.#options));
+    this.#next = Number((await this.#awaitMessage(link, "taping")).next);
+    return link;
   }
 
   async #read() {
-    if (!this.#link) await this.#open();
+    const link = this.#link ?? (await this.#open());
     const parts = [];
     do {
-      const part = await this.#awaitMessage("block");
+      const part = await this.#awaitMessage(link, "block");
       if (part.number !== this.#next || (this.#parent ?? part.parent) !== part.parent) {
         throw new Rejected(`the node's block ${this.#next} does not follow the one before it`);
       }
@@ -88,9 +99,10 @@ export class Tape {
     return joined(parts);
   }
 
-  async #awaitMessage(type) {
+  /** @param {Link} link @param {string} type */
+  async #awaitMessage(link, type) {
     for (let beats = 0; beats <= MOST_IDLE_BEATS || this.#urls.length === 1; ) {
-      const message = await this.#link.receive();
+      const message = await link.receive();
       switch (message.type) {
         case type:
           return message;
@@ -106,18 +118,22 @@ export class Tape {
     throw new Error("the node gets no blocks");
   }
 
-  /** Throws once every node has rejected this reader. */
+  /**
+   * Throws once every node has rejected this reader.
+   * @param {unknown} error
+   */
   async #leave(error) {
     this.#link?.close();
     this.#link = null;
-    if (error instanceof Rejected) this.#rejections.set(this.#at, error);
+    if (error instanceof Rejected) this.#rejections.add(this.#at);
     if (this.#rejections.size === this.#urls.length && error instanceof Rejected) throw error;
     this.#at = (this.#at + 1) % this.#urls.length;
     if (this.#at === 0 && !this.#isClosed) await pause(RETRY_MS);
   }
 }
 
-function check({ start, since_ns, prefixes }) {
+/** @param {Api.TapeOptions} options */
+function check({ start, since_ns, prefixes = [] }) {
   if (start !== undefined && !(Number.isSafeInteger(start) && start >= 0)) throw new TypeError("start is a block's number");
   if (since_ns !== undefined && (typeof since_ns !== "bigint" || since_ns < 0n || start !== undefined)) {
     throw new TypeError("since_ns is a bigint of nanoseconds since 1970, and takes the place of start");
@@ -127,8 +143,10 @@ function check({ start, since_ns, prefixes }) {
   }
 }
 
+/** @param {Message[]} parts @returns {Api.Block} */
 function joined(parts) {
   const { number, end_ns, hash, parent, roster, changes } = parts[0];
+  /** @param {string} field */
   const all = (field) => parts.flatMap((it) => it[field] ?? []);
   const lapsed = all("lapsed").map((it) => exact(it, "number"));
   return { number, end_ns: BigInt(end_ns), hash, parent, roster, lapsed, changes, orders: all("orders").map(order) };

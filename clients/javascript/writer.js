@@ -1,5 +1,7 @@
 // The tape decides each order's outcome. crates/client/README.md has the rules that this follows.
 
+/** @import * as Api from "./evencast.js" */
+/** @import { Message } from "./link.js" */
 import { Link, Rejected, checked, encoder, hex, pause } from "./link.js";
 
 const MOST_ORDER_BYTES = 4096;
@@ -13,32 +15,82 @@ const UNFIT = ["catching_up", "surveying", "cut_off", "disk", "barred", "read_on
 const FENCED = "the writer has been fenced, since its name was opened again";
 const LAPSED = "the writer's lease has lapsed";
 
+/**
+ * @typedef {object} Order Its moments are by `now`.
+ * @property {string} id
+ * @property {string} base64
+ * @property {number} deadline
+ * @property {number} expiry
+ * @property {bigint} [expires] The earliest expiry that it has been sent with.
+ * @property {number} wallOffset
+ * @property {(receipt: Api.Receipt) => void} resolve
+ * @property {(error: Error) => void} reject
+ * @property {boolean} [hasTimedOut]
+ */
+
+/** @typedef {{ deadline_ns?: bigint, expires_ns?: bigint }} Times */
+
+/** What holds for one connection. */
+class Session {
+  node = -1;
+  isReading = false;
+  isOfFirm = false;
+  // The last heartbeat. One comes before any answer.
+  heard = { at: 0, ns: 0n };
+  skew = 0n;
+  // The last turn that it has been sent.
+  sent = 0;
+  // Nothing has been refused since the last order that followed none.
+  follows = false;
+  restUntil = 0;
+  // An order whose timeout ends before this would reach the node too late.
+  tooLate = 0;
+
+  /** @param {Link} socket @param {number} leaveAt */
+  constructor(socket, leaveAt) {
+    this.socket = socket;
+    this.leaveAt = leaveAt;
+  }
+}
+
 export class Expired extends Error {}
 export class Fenced extends Error {}
 export class NotSent extends Error {}
 export class OutcomeUnknown extends Error {}
 
+/** @implements {Api.Writer} */
 export class Writer {
-  firm;
-  number;
+  /** @type {number | undefined} */
+  #firm;
+  /** @type {number | undefined} */
+  #number;
+  /** @type {string | null} */
   ended = null;
-  #urls;
-  #options;
-  #tag;
+  /** @type {string[]} */
+  #urls = [];
+  /** @type {Api.WriterOptions} */
+  #options = {};
+  #tag = { name: "", lease_ms: 0, standby: false };
   #mark = random(3);
-  #opening = { id: this.#newId(), by: Infinity, mayFence: false };
+  #opening = { id: this.#newId(), by: Infinity, mayFence: false, hasReached: false, resolve: ignore, reject: ignore };
+  /** @type {number | undefined} */
   #next;
+  /** @type {string | undefined} */
   #parent;
+  /** @type {Order[]} */
   #unsent = [];
   // The turns after the last that the tape has shown.
+  /** @type {Order[]} */
   #turns = [];
   #settled = 0;
   #beatAt = -Infinity;
   #fruitlessMoves = 0;
+  /** @type {ReturnType<typeof setInterval> | undefined} */
   #timer;
-  // What holds for one connection.
+  /** @type {Session | null} */
   #link = null;
 
+  /** @param {string} name @param {string | string[]} urls @param {Api.WriterOptions} options */
   static async open(name, urls, options = {}) {
     const { leaseMs = 1000, standby = false, timeoutMs = standby ? Infinity : TIMEOUT_MS } = options;
     if (typeof name !== "string" || !/^[A-Za-z0-9._-]{1,24}$/.test(name)) {
@@ -56,6 +108,7 @@ export class Writer {
     return writer;
   }
 
+  /** @param {string | Uint8Array} data @param {Api.OrderOptions} options @returns {Promise<Api.Receipt>} */
   async submit(data, { timeoutMs = TIMEOUT_MS, expiresInMs = Infinity } = {}) {
     if (typeof data !== "string" && !(data instanceof Uint8Array)) throw new TypeError("an order is a string or a Uint8Array");
     const bytes = typeof data === "string" ? encoder.encode(data) : data;
@@ -67,6 +120,14 @@ export class Writer {
       this.#unsent.push({ id: this.#newId(), base64, deadline, expiry, wallOffset: Date.now() - now(), resolve, reject });
       this.#send();
     });
+  }
+
+  get firm() {
+    return Number(this.#firm);
+  }
+
+  get number() {
+    return Number(this.#number);
   }
 
   close() {
@@ -87,14 +148,15 @@ export class Writer {
       const leaveAt = now() + FIRST_PATIENCE_MS * 2 ** Math.min(this.#fruitlessMoves++, 3);
       try {
         const socket = new Link(this.#urls[at], ['{"type":"steady"}'], this.#options);
-        this.#link = { socket, leaveAt, sent: 0, follows: false, skew: 0n, restUntil: 0, tooLate: 0 };
+        const link = (this.#link = new Session(socket, leaveAt));
         for (;;) {
           const message = await socket.receive();
           if (this.ended) return;
-          this.#handle(message);
+          this.#handle(link, message);
           this.#send();
         }
-      } catch (error) {
+      } catch (thrown) {
+        const error = /** @type {Error} */ (thrown);
         const isLast = at + 1 === this.#urls.length;
         if (error instanceof Rejected) rejected.add(at);
         else rejected.delete(at);
@@ -110,8 +172,8 @@ export class Writer {
     }
   }
 
-  #handle(message) {
-    const link = this.#link;
+  /** @param {Session} link @param {Message} message */
+  #handle(link, message) {
     switch (message.type) {
       case "welcome":
         [link.node, this.#opening.hasReached] = [message.node, true];
@@ -121,7 +183,7 @@ export class Writer {
         if (!isFit) link.leaveAt = 0;
         // A node that is catching up would have a new writer begin at an old block.
         if (!link.isReading && (isFit || this.#next !== undefined)) {
-          const place = this.#next === undefined ? {} : { firm: this.firm, from: this.#next };
+          const place = this.#next === undefined ? {} : { firm: this.#firm, from: this.#next };
           link.socket.send(JSON.stringify({ type: "writer", name: this.#tag.name, ...place }));
           link.isReading = true;
         }
@@ -135,7 +197,7 @@ export class Writer {
         break;
       case "firm":
         this.#tag.lease_ms = Math.max(this.#tag.lease_ms, 3 * message.auction_ms);
-        link.isOfFirm = (this.firm ??= message.firm) === message.firm;
+        link.isOfFirm = (this.#firm ??= message.firm) === message.firm;
         if (!link.isOfFirm) throw new Rejected("the writer's nodes are not one firm's; `evencast venue firm` makes them so");
         break;
       case "taping":
@@ -146,15 +208,17 @@ export class Writer {
       case "unreadable":
         throw new Error(`the node cannot read block ${message.number}`);
       case "refused":
-        return this.#handleRefusal(message.reason);
+        return this.#handleRefusal(link, message.reason);
       case "block":
-        return this.#handleBlock(message);
+        return this.#handleBlock(link, message);
     }
   }
 
-  /** The node refuses all that follow a refused order as out of turn. */
-  #handleRefusal(reason) {
-    const link = this.#link;
+  /**
+   * The node refuses all that follow a refused order as out of turn.
+   * @param {Session} link @param {string} reason
+   */
+  #handleRefusal(link, reason) {
     if (reason === "out_of_turn") return;
     if (reason === "forbidden") throw new Rejected("the token may not publish, or may not be this writer");
     [link.sent, link.follows] = [0, false];
@@ -162,69 +226,71 @@ export class Writer {
     if (UNFIT.includes(reason)) link.leaveAt = 0;
   }
 
-  #handleBlock(block) {
+  /** @param {Session} link @param {Message} block */
+  #handleBlock(link, block) {
     if ((this.#parent ?? block.parent) !== block.parent) return this.#giveUp(LAPSED);
     [this.#parent, this.#next] = block.more ? [block.parent, block.number] : [block.hash, block.number + 1];
-    if (block.lapsed?.some((it) => it.number === this.number)) return this.#end(LAPSED);
+    if (block.lapsed?.some((/** @type {Message} */ it) => it.number === this.#number)) return this.#end(LAPSED);
     for (const order of block.orders) {
       if (this.ended) return;
       const { turn, number } = order.writer;
-      const isOwn = turn === undefined ? order.id === this.#opening.id : number === this.number;
-      if (this.number === undefined) {
+      const isOwn = turn === undefined ? order.id === this.#opening.id : number === this.#number;
+      if (this.#number === undefined) {
         if (isOwn && order.void === "too_many") this.#end("the firm has as many writers open as it may");
-        if (isOwn && !order.void) this.#opening.resolve((this.number = block.number));
+        if (isOwn && !order.void) this.#opening.resolve((this.#number = block.number));
       } else if (turn === undefined) {
-        if (!order.void && block.number > this.number) this.#end(FENCED);
+        if (!order.void && block.number > this.#number) this.#end(FENCED);
       } else if (isOwn && turn === this.#settled + 1 && (order.void ?? "expired") === "expired") {
         this.#settle(order, block.number);
       }
-      if (isOwn && order.publisher === this.#link.node && this.#link.follows) {
-        [this.#link.leaveAt, this.#fruitlessMoves] = [now() + 3 * this.#beatMs, 0];
+      if (isOwn && order.publisher === link.node && link.follows) {
+        [link.leaveAt, this.#fruitlessMoves] = [now() + 3 * this.#beatMs, 0];
       }
     }
   }
 
+  /** @param {Message} order @param {number} block */
   #settle({ id, publisher, sequence, time_ns, void: fault }, block) {
     const turn = this.#turns[0];
     // Another program of the firm's has used this writer's number, so the later turns are unknown.
     if (!turn || (id !== turn.id && id !== standIn(turn.id))) return this.#giveUp(FENCED);
-    if (id === turn.id && !fault) turn.resolve?.({ id, publisher, sequence: BigInt(sequence), time_ns: BigInt(time_ns), block });
-    else turn.reject?.(new Expired("the order came too late to count"));
+    if (id === turn.id && !fault) turn.resolve({ id, publisher, sequence: BigInt(sequence), time_ns: BigInt(time_ns), block });
+    else turn.reject(new Expired("the order came too late to count"));
     this.#turns.shift();
     this.#settled++;
   }
 
   #tick() {
-    if (this.number === undefined && now() >= this.#opening.by) {
+    if (this.#number === undefined && now() >= this.#opening.by) {
       const cause = `the tape did not give this writer the name ${this.#tag.name} in time`;
       this.#opening.reject(this.#opening.mayFence ? new OutcomeUnknown(`${cause}, but may yet`) : new NotSent(cause));
       return this.#end(cause);
     }
     for (const turn of this.#turns) {
-      if (!turn.reject || now() < turn.deadline) continue;
+      if (turn.hasTimedOut || now() < turn.deadline) continue;
       turn.reject(new OutcomeUnknown(`the tape has not shown order ${turn.id} in time`));
-      turn.resolve = turn.reject = undefined;
+      turn.hasTimedOut = true;
     }
     this.#unsent = this.#unsent.filter(isWorthATurn);
-    if (this.#urls.length > 1 && now() >= this.#link?.leaveAt) this.#link.socket.close();
+    if (this.#urls.length > 1 && this.#link && now() >= this.#link.leaveAt) this.#link.socket.close();
     this.#send();
   }
 
   #send() {
     const link = this.#link;
-    if (this.ended || !link?.isOfFirm || !link.heard || this.#next === undefined || now() < link.restUntil) return;
-    if (this.number === undefined) return this.#sendOpening();
+    if (this.ended || !link?.isOfFirm || this.#next === undefined || now() < link.restUntil) return;
+    if (this.#number === undefined) return this.#sendOpening(link);
     for (link.sent = Math.max(link.sent, this.#settled); link.sent - this.#settled < MOST_OPEN_TURNS; link.sent++) {
       const turn = this.#turns[link.sent - this.#settled] ?? this.#newTurn();
       if (!turn) break;
-      const tag = { name: this.#tag.name, number: this.number, turn: link.sent + 1 };
-      if (turn.id !== RENEWAL && isFresh(turn) && link.tooLate < turn.deadline) {
+      const tag = { name: this.#tag.name, number: this.#number, turn: link.sent + 1 };
+      if (isFresh(turn) && link.tooLate < turn.deadline) {
         // An earlier attempt may have gone by a node whose clock was slower.
-        const expires = this.#atNode(turn.expiry, link.skew);
-        turn.expires = turn.expires < expires ? turn.expires : expires;
-        this.#publish(turn.id, turn.base64, tag, this.#atNode(turn.deadline), turn.expires);
+        const expires = atNode(link, turn.expiry, link.skew);
+        if (expires && !(turn.expires && turn.expires < expires)) turn.expires = expires;
+        publish(link, turn.id, turn.base64, tag, { deadline_ns: atNode(link, turn.deadline), expires_ns: turn.expires });
       } else {
-        this.#publish(standIn(turn.id), "", tag);
+        publish(link, standIn(turn.id), "", tag, {});
       }
     }
   }
@@ -235,60 +301,78 @@ export class Writer {
     while (turn && !isWorthATurn(turn));
     if (!turn && now() < this.#beatAt) return undefined;
     this.#beatAt = now() + this.#beatMs;
-    this.#turns.push(turn ?? { id: RENEWAL });
+    this.#turns.push(turn ?? { id: RENEWAL, base64: "", deadline: 0, expiry: 0, wallOffset: 0, resolve: ignore, reject: ignore });
     return this.#turns.at(-1);
   }
 
-  /** An opening cannot be taken back, so one that would fence another, and may give up, waits for a new block. */
-  #sendOpening() {
+  /**
+   * An opening cannot be taken back, so one that would fence another, and may give up, waits for a new block.
+   * @param {Session} link
+   */
+  #sendOpening(link) {
     const [opening, { standby }] = [this.#opening, this.#tag];
-    if (!(standby || opening.by === Infinity || this.#parent) || (this.#link.follows && now() < this.#beatAt)) return;
+    if (!(standby || opening.by === Infinity || this.#parent) || (link.follows && now() < this.#beatAt)) return;
     [opening.mayFence, this.#beatAt] = [!standby, now() + this.#beatMs];
-    const expires = this.#atNode(Math.min(now() + OPENING_EXPIRY_MS, opening.by), this.#link.skew);
-    this.#publish(opening.id, "", { ...this.#tag, since: this.#next }, undefined, expires);
+    const expires_ns = atNode(link, Math.min(now() + OPENING_EXPIRY_MS, opening.by), link.skew);
+    publish(link, opening.id, "", { ...this.#tag, since: this.#next }, { expires_ns });
   }
 
-  #publish(id, base64, writer, deadline_ns, expires_ns) {
-    const times = Object.entries({ deadline_ns, expires_ns }).map(([key, ns]) => (ns === undefined ? "" : `,"${key}":${ns}`));
-    this.#link.socket.send(`{"type":"terms","follows":${this.#link.follows},"writer":${JSON.stringify(writer)}${times.join("")}}`);
-    this.#link.socket.send(JSON.stringify({ type: "publish", id, base64 }));
-    this.#link.follows = true;
-  }
-
-  /** It errs early, since a heartbeat is read only after it was written. */
-  #atNode(moment, skew = 0n) {
-    const { at, ns } = this.#link.heard;
-    const aheadNs = Math.floor((moment - at) * 999_000);
-    return Number.isSafeInteger(aheadNs) ? ns + BigInt(aheadNs) + skew : undefined;
-  }
-
-  /** Ends it without the tape's word, so the orders that were sent are unknown. */
+  /**
+   * Ends it without the tape's word, so the orders that were sent are unknown.
+   * @param {string} cause
+   */
   #giveUp(cause) {
-    this.#turns.forEach((it) => it.reject?.(new OutcomeUnknown(cause)));
+    this.#turns.forEach((it) => it.reject(new OutcomeUnknown(cause)));
     this.#unsent.forEach((it) => it.reject(new NotSent(cause)));
     this.#end(cause);
   }
 
+  /** @param {string} cause */
   #end(cause) {
     this.ended ??= cause;
     this.#opening.reject(new Rejected(cause));
-    [...this.#turns.splice(0), ...this.#unsent.splice(0)].forEach((it) => it.reject?.(new Fenced(cause)));
+    [...this.#turns.splice(0), ...this.#unsent.splice(0)].forEach((it) => it.reject(new Fenced(cause)));
     clearInterval(this.#timer);
     this.#link?.socket.close();
   }
 }
 
+/** @param {Session} link @param {string} id @param {string} base64 @param {object} writer @param {Times} times */
+function publish(link, id, base64, writer, times) {
+  const fields = Object.entries(times).map(([key, ns]) => (ns === undefined ? "" : `,"${key}":${ns}`));
+  link.socket.send(`{"type":"terms","follows":${link.follows},"writer":${JSON.stringify(writer)}${fields.join("")}}`);
+  link.socket.send(JSON.stringify({ type: "publish", id, base64 }));
+  link.follows = true;
+}
+
+/**
+ * It errs early, since a heartbeat is read only after it was written.
+ * @param {Session} link @param {number} moment
+ */
+function atNode({ heard }, moment, skew = 0n) {
+  const aheadNs = Math.floor((moment - heard.at) * 999_000);
+  return Number.isSafeInteger(aheadNs) ? heard.ns + BigInt(aheadNs) + skew : undefined;
+}
+
+/** @type {(value: unknown) => void} */
+const ignore = () => {};
 const now = () => performance.now();
+/** @param {number} count */
 const random = (count) => hex(crypto.getRandomValues(new Uint8Array(count)));
 
+/** @param {string} option @param {number} ms */
 function after(option, ms) {
   if (typeof ms !== "number" || !(ms > 0)) throw new RangeError(`${option} is a number of milliseconds above 0`);
   return now() + ms;
 }
 
+/** @param {Order} order */
 const isFresh = (order) => now() < Math.min(order.deadline, order.expiry);
 
-/** Rejects it otherwise. */
+/**
+ * Rejects it otherwise.
+ * @param {Order} order
+ */
 function isWorthATurn(order) {
   // The monotonic clock stops while a host is suspended, and the wall clock does not. That counts whole milliseconds.
   const slept = Date.now() - now() - order.wallOffset;
@@ -298,7 +382,10 @@ function isWorthATurn(order) {
   return false;
 }
 
-/** The id of the empty turn in a stale order's place. Under the order's own id, it would pass for that order. */
+/**
+ * The id of the empty turn in a stale order's place. Under the order's own id, it would pass for that order.
+ * @param {string} id
+ */
 function standIn(id) {
   return id === RENEWAL ? id : (parseInt(id[0], 16) ^ 8).toString(16) + id.slice(1);
 }

@@ -1,15 +1,21 @@
 // The matching of book.py, for book.html. It makes the same trades.
 
+/** @import { Block } from "../../clients/javascript/evencast.js" */
+/** @typedef {{ name: string, owner: string, size: number, price: number }} Resting */
+
 const ORDER = /^(buy|sell) ([1-9]\d{0,8}) at ([1-9]\d{0,8})$/;
 const ID_MEMORY_NS = 600n * 10n ** 9n;
 const ENDS_ORDERS = ["removed", "barred", "revoked"];
 
 export class Book {
   // Each side has the best first. That is the lowest price, so a bid's is negative.
+  /** @type {Resting[]} */
   bids = [];
+  /** @type {Resting[]} */
   asks = [];
   #ids = new Map();
 
+  /** @param {Block} block */
   apply(block) {
     if (!block.changes) throw new Error("the node does not say who its members are");
     for (const [id, seen] of this.#ids) {
@@ -35,10 +41,12 @@ export class Book {
     return trades;
   }
 
+  /** @param {(order: Resting) => boolean} isGone */
   #cancel(isGone) {
     [this.bids, this.asks] = [this.bids, this.asks].map((side) => side.filter((it) => !isGone(it)));
   }
 
+  /** @param {number} block @param {Omit<Resting, "price">} taker @param {boolean} isBuy @param {number} price */
   *#match(block, taker, isBuy, price) {
     const [own, facing, limit] = isBuy ? [this.bids, this.asks, price] : [this.asks, this.bids, -price];
     while (taker.size && facing.length && facing[0].price <= limit) {

@@ -1,9 +1,8 @@
-"""The JavaScript library, held against this one. Node runs it, and so does Chromium if installed."""
+"""The JavaScript library, held against this one. Node runs it, and so does Chromium."""
 
 import json
 import random
 import re
-import shutil
 import signal
 import subprocess
 import sys
@@ -87,7 +86,6 @@ await tell(brief.submit("lapsed"));
 await next.submit("end");
 next.close();
 """
-needs_node = pytest.mark.skipif(not shutil.which("node"), reason="it needs Node")
 
 
 def run_node(script: str, *arguments: str) -> "subprocess.Popen[str]":
@@ -110,7 +108,6 @@ def with_token(venue: Venue, origin: str = "https://desk.example") -> str:
     return (venue.directory / "page.token").read_text().strip()
 
 
-@needs_node
 def test_it_reads_the_same_blocks_and_makes_the_same_trades_across_a_failover(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
@@ -172,7 +169,6 @@ def standing_until(venue: Venue, node: int, last: bytes) -> list[TapeOrder]:
         return [order for block in blocks for order in block.orders if order.data and not order.void]
 
 
-@needs_node
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
 def test_its_writer_moves_to_the_next_node_and_no_order_is_doubled_or_out_of_turn(fault: int) -> None:
     venue, texts = Venue(4, rules={"max_orders_per_s": 2000}), list(map(str, range(2000)))
@@ -187,7 +183,6 @@ def test_its_writer_moves_to_the_next_node_and_no_order_is_doubled_or_out_of_tur
     assert taped[-1].publisher == venue.ids[1]
 
 
-@needs_node
 def test_its_writer_tells_each_outcome_as_the_tape_has_it_and_the_readme_runs() -> None:
     venue = Venue(1)
     token, url = with_token(venue), f"ws://{venue.tcp(0)}"
@@ -237,7 +232,6 @@ def test_a_page_gets_in_only_from_an_origin_that_the_config_names_and_with_a_tok
             venue.run("validate --config 0.toml")
 
 
-@pytest.mark.skipif(not shutil.which("chromium"), reason="it needs Chromium")
 def test_the_page_shows_the_book_in_a_browser(tmp_path: Path) -> None:
     server = ThreadingHTTPServer(("127.0.0.1", 0), partial(SimpleHTTPRequestHandler, directory=ROOT))
     threading.Thread(target=server.serve_forever, daemon=True).start()
