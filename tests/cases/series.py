@@ -243,7 +243,9 @@ def main():
     members.extend(next(ids) for _ in range(options.nodes)), clerks.update(members)
     [ec("venue", *configure(n)) for n in members]
     ec("venue", "clerks", *[f"n{n}" for n in members]), ec("venue", "found")
-    enact("firm", *[f"n{n}" for n in FIRM]), hand_out(*members), mend()
+    enact("firm", *[f"n{n}" for n in FIRM]), hand_out(*members)
+    # The copies of the venue file have no permit. No later start is given one.
+    rig.start(*members, EVENCAST_FOUND="1")
     rig.need(rig.ready(*members, limit=90), "a cold start"), [back_up(n) for n in members]
     (
         [spawn(clients.trader, f"trader{n}", n) for n in members],
