@@ -51,6 +51,10 @@ At 4,000 orders/s, the last build's 100 daemons refused 1,442 orders, and the he
 
 **Spinning** takes the core thread from 0.6 or 0.7 cores to a whole one, at any load, and the subscriber takes another. The two together save about 120 us at p50.
 
+## What was checked
+
+The 21 cases of `resuming`, `strays`, `hosts` and `keys` in tests/cases passed before and after the short path. So did eleven older scripts on subscribers, stale orders and rates, which ran only after it. One random series of 120 s broke a promise, by a retry that was published twice ([140.1](bugs/140.1-retry-is-published-again-after-a-kill.md)). Its other checks held.
+
 ## Wrong guesses, and what is left
 
 **I expected short turns to move the venue of 100, and they did not.** Errands were only 0.9 of its 21 cores. A turn is also whole whenever the tape or the clerk has a word to say, and I did not count how many were short.
