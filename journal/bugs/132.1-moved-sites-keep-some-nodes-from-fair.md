@@ -8,4 +8,8 @@ From 93 s to the end at 400 s, about 8 of the 68 honest nodes did not say `fair`
 With the two later fixes of 120.1 and 114.1, nine did not say it at 150 s.
 On seed 13205 about ten were in that state at 240 s. There 475c4788 had not been `fair` everywhere by 80 s either.
 
-**The cause was not traced.** Those nodes' estimators were content at the end, so the reason is one of the core's. The guess is `ManyLate`: every colluder is now late, which uses up the allowance for liars, and this profile has late honest members too. The verdict would then be true, but colluders bring it about.
+## The cause
+On seed 13206, at 110 s, all seven honest nodes that did not say `fair` gave the reason `ManyLate`. The report's `unready` hid that, since it listed only the estimator's reasons. It now gives the core's too.
+A node allows for 15% liars and 5% besides. All twelve colluders are adrift, and so late for every sender, which uses up the first allowance. By that count, a sender with more than three late honest peers is then over the limit. The verdict is true, and with no attack the liars' allowance only hides those peers.
+
+A wider allowance would let a node say `fair` while a fifth of the honest members are late, so none was tried. The remedy is to serve the honest peers on time, by posts or by [114.1](114.1-a-full-size-start-does-not-settle.md)'s first sights.

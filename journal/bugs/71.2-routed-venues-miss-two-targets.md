@@ -57,11 +57,16 @@ These are colluders' credits that were over 500 us too high, at senders that too
 | Seed | Before, at 100 s | Now |
 |---|---|---|
 | 13202 | 88 pairs, 17 ms | None |
-| 13205 | 54 pairs, 6 ms | One or two pairs until 39 s. The last had 0.7 ms |
+| 13205 | 54 pairs, 6 ms | One pair, for six of the seconds until 26 s. The last had 0.8 ms |
 | 13210 | 9 pairs, 38 ms | Two pairs for 2 s. The last had 2.1 ms |
-| 14501 to 14503, new | Not run | Up to three pairs, of which the last had 0.9 ms; none; one pair with 0.5 ms for 1 s |
+| 14504 and 14505, new | Not run | None |
+| 14506, new | Not run | Up to eight pairs from 31 to 39 s. **The last had 3.5 ms** |
+| 14501 to 14503, new, with the option that was taken out | Not run | Up to three pairs, of which the last had 0.9 ms; none; one pair with 0.5 ms for 1 s |
 
-`a_router_that_answers_by_a_longer_way_back_earns_a_moved_site_nothing` holds it.
+Those that remain were not traced. A site with no anchor is credited before its watchers have told of any delay, which would explain seeds 13210 and 14506.
+On real Linux routers, seven of eight listed venues of 8 were fair, on seeds 145101 to 145108 with `--busy`, and no liar gained over 6 us. In the eighth an honest member was 7 ms late, under a flood and a queue, and no earlier build was run beside it. Those routers' ways back are not lopsided, so the runs do not show the fix itself.
+
+`a_router_that_answers_by_a_longer_way_back_earns_a_moved_site_nothing` plays the first three seeds. It was not run without the fix, so the first column is of `sim run`.
 
 ## State
 **Open, for what the last table leaves.** The test with false watchers now passes, and has moved to `hidden_routes.rs`. A silent gateway has no delay to tell, so a site behind one can keep a lopsided hop's credit. An honest site that has failed over draws the same replies.
