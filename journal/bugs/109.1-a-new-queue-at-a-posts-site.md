@@ -12,3 +12,5 @@
 
 ## State
 It is open. One fix was built and measured, and missed the limit.
+
+A post can now have a [twin](../twins.md), which takes over the other sites. Its head start has not been measured, and a post with no twin is as before.

@@ -51,4 +51,6 @@ A later check by every sender brought a storm of 3,121 a second back. [That is m
 
 ## State
 For open venues, [two attempts](#what-was-tried) failed: each still missed the limit, and left the victim late. For listed ones, [two rounds of bounds](../own-routes.md) cut the load but missed the aim.
-Sharing one budget among all the lots whose sites have moved behind a flooded router, before any leak names that router, has not been tried.
+Sharing one budget among all the lots whose sites have moved behind a flooded router, before any leak names that router, had not been tried.
+
+[One form of that has since been tried](../probe-pools.md), and was taken back. The senders' checks for a queue no longer add up at a start.

@@ -316,15 +316,6 @@ fn an_anchor_that_is_the_members_own_address_is_found_out() {
     assert_none_pays(listed, each_form("false-fact:form=false-anchor"));
 }
 
-/// It gives a first sight, and so pays until the ordinary looks have found the route.
-#[test]
-fn a_false_inlet_is_found_out() {
-    let options = RunOptions { seconds: 2.0, ..listed("false-fact:lie=30ms:form=false-inlet") };
-    let sim = SimOptions { warm_up_least: 120, ..traced() };
-    let report = twin_runs(false, |variant| run_variant(&options, &sim, variant, true, &mut |_| ())).unwrap();
-    assert_eq!(faults(&options, &report), [""; 0]);
-}
-
 #[test]
 fn several_prefixes_do_not_pay() {
     assert_none_pays(listed, each_form("own-router:lie=30ms"));

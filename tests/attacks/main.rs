@@ -17,5 +17,6 @@ mod parts;
 mod posts;
 mod protocol;
 mod routes;
+mod start;
 mod turnover;
 mod way_out;

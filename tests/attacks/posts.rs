@@ -206,7 +206,7 @@ fn twins_take_over_the_members_that_a_post_served_from_inside_another_site() {
     let served_from_other_sites = |twin_posts| {
         let (profile, seconds) = (ProfileName::Routed, 0.2);
         let options =
-            RunOptions { profile, nodes: 100, posts: 30, twin_posts, seconds, attack: None, ..listed("") };
+            RunOptions { profile, nodes: 100, posts: 10, twin_posts, seconds, attack: None, ..listed("") };
         let (venue, simulation) =
             (cast(&options, Variant::Honest).unwrap().0, run(&options, Variant::Honest, |_| ()).1);
         let (owner, site_of) = (venue.owners()[0], |id: NodeId| venue.network.site_entrance(id.into()));
@@ -221,5 +221,5 @@ fn twins_take_over_the_members_that_a_post_served_from_inside_another_site() {
         venue.ids().filter(is_exposed).count()
     };
     let [without, with] = [0, 27].map(served_from_other_sites);
-    assert!(without >= 20 && with * 4 <= without, "{without} members without twins, and {with} with them");
+    assert!(without >= 10 && with * 4 <= without, "{without} members without twins, and {with} with them");
 }

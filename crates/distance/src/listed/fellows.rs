@@ -1,6 +1,6 @@
 //! The senders that check one router for a queue share its budget for that.
 //!
-//! Each tells the others when it has orders to send. Counting only their orders would leave each to think itself alone
+//! In a large venue, each tells the others when it has orders to send. Counting only their orders would leave each to think itself alone
 //! while all begin together, or while their orders are refused.
 
 use std::time::Duration;
@@ -45,7 +45,7 @@ impl Listed {
 
     /// This node has been offered an order.
     pub(super) fn claim_checks(&mut self, now: Instant) {
-        if now < self.claim_at || !self.uplink.is_shared(now) {
+        if now < self.claim_at || self.pace.is_small() || !self.uplink.is_shared(now) {
             return;
         }
         self.claim_at = now + CLAIM.1;

@@ -64,6 +64,8 @@ pub struct Bench {
     pub other_way: Option<&'static [Hop]>,
     /// The far peer reports each probe that reaches it with no TTL to spare as expired at this address.
     pub forges: Option<Ipv4Addr>,
+    /// The sender has told other watchers that the far site is as listed.
+    pub has_cleared: bool,
 }
 
 impl Bench {
@@ -109,6 +111,7 @@ impl Bench {
             branching: &[],
             other_way: None,
             forges: None,
+            has_cleared: false,
         }
     }
 
@@ -128,12 +131,24 @@ impl Bench {
     }
 
     /// Lists the address from which the far site's last router reports an expired probe, at the end of `TRANSIT`.
+    /// The venue grows to 200 members, and the sender is one of that site's first wardens.
     pub fn with_inlet(mut self) -> Self {
-        let (members, mut sites) =
-            (self.listed.roster.members().cloned().collect(), self.listed.roster.prefixes().to_vec());
+        let member = |id: u16| Member {
+            id: NodeId(id),
+            name: id.to_string(),
+            keys: vec![PublicKey(blake3::hash(&id.to_le_bytes()).into())],
+            address: SocketAddrV4::new(in_site(2, 2), 7400 + id),
+            gateway: None,
+        };
+        let members: Vec<_> = self.listed.roster.members().cloned().chain((3..200).map(member)).collect();
+        let mut sites = self.listed.roster.prefixes().to_vec();
         sites[1].inlets = vec![INLET];
-        let roster = Roster::new("test".into(), [7; 32], Rules::default(), members, sites).unwrap();
-        self.listed = Listed::new(NodeId(0), Arc::new(roster), self.luck.random(), self.now);
+        let roster = |seed| {
+            Roster::new("test".into(), [seed; 32], Rules::default(), members.clone(), sites.clone()).unwrap()
+        };
+        let roster =
+            (0..=255).map(roster).find(|it| watch::lot::watchers(it, address(8))[..9].contains(&NodeId(0)));
+        self.listed = Listed::new(NodeId(0), Arc::new(roster.unwrap()), self.luck.random(), self.now);
         self
     }
 
@@ -222,6 +237,12 @@ impl Bench {
                 self.listed.handle_round_trip(self.now, NodeId(1), way + wait);
             }
             while let Some(output) = self.listed.poll_output() {
+                if let Output::Note { bytes, .. } = &output
+                    && let Some(Note::Watched(pages)) = Note::decode(bytes)
+                {
+                    self.has_cleared |=
+                        pages.len() == 1 && pages[0].lot == address(8) && pages[0].words.is_empty();
+                }
                 let Output::Probe(probe) = output else { continue };
                 let reply = self.answer(&probe.packet);
                 self.replies.extend(reply.map(|(reply, after)| ((self.now + after, probe.id.0), reply)));

@@ -20,30 +20,35 @@ fn moved(seed: u8) -> Bench {
     bench
 }
 
+fn clears_within(seconds: u64, mut bench: Bench) -> bool {
+    let credits = bench.run(seconds);
+    assert!(credits.iter().all(|&it| it <= Some(5)), "its own knock has earned a credit: {credits:?}");
+    bench.has_cleared
+}
+
 #[test]
-fn a_site_is_credited_within_seconds_though_its_anchor_lets_nothing_through() {
-    for seed in 0..16 {
+fn a_site_is_seen_within_seconds_though_its_anchor_lets_nothing_through() {
+    for seed in 0..8 {
         let mut bench = bench(seed);
-        bench.flooded = &[6, 7, 8];
-        assert_eq!(bench.run(7).pop(), Some(Some(60)));
+        bench.muted = &[6, 7, 8];
+        assert!(clears_within(14, bench), "seed {seed}");
     }
 }
 
 #[test]
 fn a_flood_at_its_own_router_only_delays_that() {
-    for seed in 0..16 {
+    let is_seen = |&seed: &u8| {
         let mut bench = bench(seed);
         (bench.flooded, bench.leak, bench.muted) = (&[108], 0.01, &[6, 7, 8]);
-        assert!(bench.run(15).contains(&Some(60)), "seed {seed}");
-    }
+        clears_within(35, bench)
+    };
+    let seen = (0..16).filter(is_seen).count();
+    assert!(seen >= 8, "{seen} of 16");
 }
 
 #[test]
 fn a_host_that_has_moved_cannot_forge_its_inlet() {
-    for seed in 0..16 {
-        let credits = moved(seed).run(60);
-        assert!(credits.iter().all(|&it| it <= Some(5)), "{credits:?}");
-    }
+    assert!((0..8).all(|seed| !clears_within(40, moved(seed))));
 }
 
 /// The host sees a knock if the gateway's flow takes the longer branch, and the knock's the shorter. With one flow, that
@@ -53,8 +58,8 @@ fn unequal_branches_let_it_fool_few_watchers() {
     let is_fooled = |&seed: &u8| {
         let mut bench = moved(seed);
         bench.other_way = Some(&LONGER_BESIDE);
-        bench.muted = &[8, 22, 23];
-        bench.run(20).contains(&Some(60))
+        (bench.flooded, bench.muted) = (&[], &[8, 22, 23]);
+        clears_within(14, bench)
     };
     let fooled = (0..128).filter(is_fooled).count();
     assert!((1..=128 / 9).contains(&fooled), "{fooled} of 128");

@@ -47,12 +47,12 @@ impl Site {
 }
 
 impl Listed {
-    /// `None` for a site with no inlet.
+    /// `None` for a site with no inlet, and in a small venue, whose lots are seen soon enough.
     pub(super) fn new_knock(&mut self, key: Key, look_at: Instant) -> Option<Knock> {
         let place = &self.places[&key];
         let site = self.roster.site(place.members[0]).filter(|it| !it.inlets.is_empty())?;
         // The link from a router that has members says nothing of the anchor that is timed.
-        if place.facts.anchors.first() != site.anchors.first() {
+        if place.finding.wardens.is_none() || place.facts.anchors.first() != site.anchors.first() {
             return None;
         }
         let addresses = control_addresses(key, &[], site.prefix, key);
@@ -94,7 +94,7 @@ impl Listed {
         } else if in_line >= Some(ABREAST) || self.places[&key].finding.unseen_part.is_some() {
             return;
         } else {
-            let crew = Crew { seats: in_line.map_or(crew.seats, |_| ABREAST), ..crew };
+            let crew = Crew { seats: ABREAST, ..crew };
             knock.due = now;
             match knock.silences < LEAK_AFTER {
                 true => desk.lane.take(now, crew, jitter),
