@@ -309,25 +309,18 @@ impl Listed {
                 during => during,
             };
             let Some(station) = self.stations.get_mut(&key) else { continue };
-            let floor = station.gauge.map(|it| it.floor);
-            if let During::Steady(queue) = during {
-                let has_met = floor.is_some_and(|floor| (rtt - queue - floor).abs() <= Micros::NOISE);
-                self.is_queue_met = queue > Micros::NOISE && (has_met || self.is_queue_met);
-            }
             match during {
                 // A probe can slip between two pulses, or be away while a queue turns from the way in to the way out.
-                // So a fall that rests on its having met the queue must be seen twice. And if no other round trip has
-                // grown by that queue, the router that is checked is only holding its replies.
+                // So a fall that rests on its having met the queue must be seen twice.
                 During::Steady(queue)
                     if queue > Micros::NOISE
-                        && (station.spoilt == 0 || !self.is_queue_met)
+                        && station.spoilt == 0
                         && station.gauge.is_some_and(|it| {
                             rtt - queue + Micros::NOISE < it.floor && rtt + Micros::NOISE > it.floor
                         }) =>
                 {
-                    if std::mem::replace(&mut station.spoilt, 1) == 0 {
-                        self.hasten_station(key, Duration::ZERO);
-                    }
+                    station.spoilt = 1;
+                    self.hasten_station(key, Duration::ZERO);
                 }
                 During::Unknown => self.held.push(held),
                 During::Steady(queue) => self.sample(key, rtt - queue),
