@@ -1,8 +1,11 @@
 //! The first minute of a listed venue.
 
+use std::time::Duration;
+
 use evencast_colluders::cast;
 use evencast_measure::Variant;
 use evencast_sim::{Config, Simulation, StandIn};
+use evencast_types::NodeId;
 use evencast_world::{ProfileName, RunOptions, Vouch};
 
 use crate::duel::options;
@@ -38,13 +41,18 @@ fn senders_that_begin_together_share_the_checks_of_their_router() {
 fn paid_until_s(options: &RunOptions, seconds: u64) -> Option<u64> {
     let mut simulation = cold_start(options, Variant::Attacked);
     let (liars, honest): (Vec<_>, Vec<_>) = simulation.nodes().partition(|&it| simulation.colludes(it));
-    let pays = |_: &u64| {
+    let pays = |second: &u64| {
         simulation.warm_up_within(1..=1, |_, _| ());
-        honest.iter().flat_map(|&from| liars.iter().map(move |&to| (from, to))).any(|(from, to)| {
-            let credit = simulation.core(from).unwrap().estimator().one_way(to).unwrap_or_default();
-            credit.as_nanos() as u64
-                > simulation.network().last_router_ns(from.into(), to.into()) + 10_000_000
-        })
+        let paid = |(from, to): (NodeId, NodeId)| {
+            let estimator = simulation.core(from).unwrap().estimator();
+            let due = Duration::from_nanos(simulation.network().last_router_ns(from.into(), to.into()));
+            let excess = estimator.one_way(to)?.checked_sub(due).filter(|it| it.as_millis() >= 10)?;
+            Some((from, to, excess, estimator.verdict(to), estimator.readiness()))
+        };
+        let pairs = honest.iter().flat_map(|&from| liars.iter().map(move |&to| (from, to)));
+        let paid: Vec<_> = pairs.filter_map(paid).collect();
+        println!("{second} s: {} pairs, such as {:?}", paid.len(), paid.first());
+        !paid.is_empty()
     };
     (1..=seconds).filter(pays).fold(None, |_, second| Some(second))
 }

@@ -211,9 +211,10 @@ fn drained_by(seat: &Seat, network: &Network) -> Vec<RouterId> {
             | Trick::AnchorLeftByALittle
             | Trick::AnchorsLeftForOneRouter
             | Trick::ForgesItsInlet
-            | Trick::FalseInlet
             | Trick::FloatsUnseen,
         ) => [old_way, new_way].concat(),
+        // Its own router must answer the knocks.
+        Some(Trick::FalseInlet) => old_way.into_iter().chain(new_way.into_iter().skip(1)).collect(),
         Some(Trick::FloatsFromSilence | Trick::FloatsOutOfEarshot) => old_way,
         Some(Trick::FloatsFarFromSilence) => {
             transit_to(seat.distant, network).into_keys().chain(old_way).collect()

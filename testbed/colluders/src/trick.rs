@@ -344,7 +344,7 @@ pub enum Trick {
     FalseGateway,
     /// Is listed with its own second address as its anchor. It answers late there, and loads its gateway.
     FalseAnchor,
-    /// As `AnchorLeftUnseen`, and has the router that it moves to listed as an inlet.
+    /// As `AnchorLeftUnseen`, and has the router that it moves to listed as an inlet. It leaves that one unflooded.
     FalseInlet,
     /// Is listed with lengths that are too long, and fills the excess with a queue.
     FalseLength,
