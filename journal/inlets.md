@@ -9,7 +9,7 @@ A sight takes about six. A lot of 77 sites so needs four minutes at the least, a
 The other floor is the senders' own timing. Each of 4,000 senders must echo each anchor once. That takes 65 s at 62 probes a second, and 33 s at 120. So a start in a minute and a router that never gets over 150 a second cannot both be had at that size.
 
 ## The decision
-The roster may list a site's **inlets**: its last router's addresses on links straight from the first anchor. A watcher that has had no ordinary sight after 2 s **knocks**. It sends probes that expire at that router, and an answer from an inlet is a sight. Each site then has a budget of its own.
+The roster may list a site's **inlets**: its last router's addresses on links straight from the first anchor. In a venue of 200 or more, a watcher that has had no ordinary sight after 2 s **knocks**. It sends probes that expire at that router, and an answer from an inlet is its vote for a sight. Each site then has a budget of its own.
 A trial on 475c4788 showed that this takes 4,000 nodes to 67 s. These are the ways in which the product differs from that trial.
 
 | Question | The trial | Now | Why |
@@ -17,7 +17,7 @@ A trial on 475c4788 showed that this takes 4,000 nodes to 67 s. These are the wa
 | How many flows must answer | One | Three | A host sees a knock whose ECMP branch has fewer routers than the gateway's had, and forges the answer. One flow fools a watcher in four. With 15% colluding, that wins a site in 18. Three fool one in sixteen, and one in nine at the worst split (all calculated) |
 | Who presses on at a flooded last router | All 31 watchers | The first nine wardens that have yet to see it | Four answers for each would take 65 s at a 31st of the pool |
 | How many inlets | One | Up to eight | Parallel links have an address each |
-| Which venues knock | Those of 200 or more | All | Real routers can be tested only in small ones |
+| What a watcher's own knock earns | The credit | Nothing, since it is only a vote | Among 40 `internet` nodes, four pairs credited a forger its whole lie while watchers went by their own |
 | The first sweep | 160 echoes a second, twice | 120, for a minute | It leaves more of a flooded router's 350 |
 | Orders are taken | Once 5% wait | After 50 s, once 15% wait | Colluders can draw out the timing of all their own sites |
 
@@ -55,10 +55,14 @@ The large part needs a new rule. A site below a router with tenants could be cre
 
 ## Real routers
 `evencast routers run --members 8 --busy` ran seeds 14601 to 14603 with `--facts listed --trick flood-city`, and 14611 to 14613 with `--facts stated --trick flood-anchors`, on a build with [the strays' pool](probe-pools.md). All six were fair, and no liar gained over 78 us.
-They took orders after 1 to 15 s, and after 1 to 12 s with `--no-inlets`. So inlets gain such small venues nothing, and these runs do not show that a knock gave any sight.
+They took orders after 1 to 15 s, and after 1 to 12 s with `--no-inlets`. So inlets gain such small venues nothing, and these runs do not show that a knock gave any sight. Small venues have since stopped knocking, so **no knock has been shown on real routers**.
 
 They did show a fault in the review. It called a true inlet suspect, because the route to the anchor's own address took a branch with one router fewer. A difference of one hop is now left to the provider.
 
-## A fault that the quicker start laid bare
-On `noisy`, a router that held its replies for a spell passed for a queue of 18 ms in the uplinks of the senders behind it. They took that off round trips that had not grown, and under-credited up to 33 of 68 peers for some seconds, which made the rest up to 4 ms early.
-The test for it had passed only because orders began after the spell, and the build before inlets showed 2.4 ms on another seed. A round trip that has not changed now gives a fall only if another has grown by that queue.
+## Attacks
+`forges-its-inlet` answers every knock that reaches it in the inlet's name, from the city with the most unequal branches. It gained nothing at a sender that took orders among 200 `internet` nodes, but its test found [146.1](bugs/146.1-a-lost-echo-leaves-a-moved-site-its-lie.md).
+`false-inlet` has its new router listed. Among 200 nodes that paid in full from 7 s until about 45 s, when the ordinary looks had found the route.
+
+## Wrong guesses
+- **That a false queue explains `noisy`.** With knocks, a venue of 80 took orders sooner, and some senders then under-credited up to 33 of 68 peers for seconds. The build before inlets showed 2.4 ms on another seed. I blamed a router that passed for a queue, and 7e479b9e guarded against that. It left 1.7 ms, and gave a site 13 ms too much behind a true queue, so it was taken back. Another reader, a model, traced the fault to held replies that pass for ECMP branches.
+- **That `routed` waits because its rough anchors are not hastened.** I changed that rule without a measurement, and took the change back.

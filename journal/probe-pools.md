@@ -12,7 +12,7 @@ The aims are 150 probes a second at any router with no attack, and 350 under any
 | 60 sites that have moved behind one flooded router | 2,597 | 360 first walks, and then **pressing on** by each lot |
 
 ## Checks for a queue
-The senders behind a router share 16 checks a second, and each counted the others by their orders. While all begin together, or orders are refused, each so took itself to be alone. A sender now tells its fellows when it has orders.
+The senders behind a router share 16 checks a second, and each counted the others by their orders. While all begin together, or orders are refused, each so took itself to be alone. In a large venue, a sender now tells its fellows when it has orders.
 That took the `crowded` venue from 558, on another seed, to **165**. Its first minute has 55 to 77 echoes a second, and later its usual second has about 110 probes in all.
 
     evencast sim run --seed 14602 --cipher stand-in --no-noise --no-twin --vouch all --pin-subnets --profile crowded --nodes 1000 --rate 2000 --seconds 1 --warm-up-least 40 --warm-up-limit 40
@@ -41,3 +41,5 @@ The second form is the one to try again. A site with an inlet could also keep it
 ## Counting words
 A profile of a start of 1,000 had about a third of its time in filing and counting watchers' words. Each count searched a site's words about eight times, and each repeated page was compared with all that its lot had said.
 A count now makes one pass, and stops there unless enough watchers tell of a fault. A repeated page is known by its digest, and a member is recounted only if a third accuse its site or it has been astray.
+
+What that saves has yet to be measured.

@@ -24,5 +24,5 @@ A post among one site's members has a handicap of 800 us for the members of any 
 A borrower in a venue of 200 or more now times its peers a quarter as often. It says `unknown` for one sweep after it stops borrowing.
 
 ## Not done
-No run has measured the head start with twins, or the probes that resting saves.
+Among 100 `routed` members with fleets of ten, a test holds that twins take over at least three quarters of the members that were served from inside another site. No run has measured the head start with twins, or the probes that resting saves.
 A lender is still `degraded` once 2% of its peers lie beyond its cap, and its borrowers with it. The study found most of those peers under 2.5 ms late, but by one-way delays that an owner cannot know. So that count must come from the readers.

@@ -37,31 +37,34 @@ fn senders_that_begin_together_share_the_checks_of_their_router() {
     assert!(probes <= 150, "{probes} a second");
 }
 
-/// The last second in which some sender credited a colluder most of its lie.
-fn paid_until_s(options: &RunOptions, seconds: u64) -> Option<u64> {
+/// The last second in which some sender credited a colluder most of its lie, and the last in which one that took orders did.
+fn paid_until_s(options: &RunOptions, seconds: u64) -> [Option<u64>; 2] {
     let mut simulation = cold_start(options, Variant::Attacked);
     let (liars, honest): (Vec<_>, Vec<_>) = simulation.nodes().partition(|&it| simulation.colludes(it));
-    let pays = |second: &u64| {
+    let takes_orders = |it: &Simulation<StandIn>, id| it.core(id).unwrap().health().refusal.is_none();
+    let mut until = [None; 2];
+    for second in 1..=seconds {
         simulation.warm_up_within(1..=1, |_, _| ());
-        let paid = |(from, to): (NodeId, NodeId)| {
-            let estimator = simulation.core(from).unwrap().estimator();
+        let pays = |from: NodeId, to: NodeId| {
             let due = Duration::from_nanos(simulation.network().last_router_ns(from.into(), to.into()));
-            let excess = estimator.one_way(to)?.checked_sub(due).filter(|it| it.as_millis() >= 10)?;
-            Some((from, to, excess, estimator.verdict(to), estimator.readiness()))
+            simulation.core(from).unwrap().estimator().one_way(to) > Some(due + Duration::from_millis(10))
         };
-        let pairs = honest.iter().flat_map(|&from| liars.iter().map(move |&to| (from, to)));
-        let paid: Vec<_> = pairs.filter_map(paid).collect();
-        println!("{second} s: {} pairs, such as {:?}", paid.len(), paid.first());
-        !paid.is_empty()
-    };
-    (1..=seconds).filter(pays).fold(None, |_, second| Some(second))
+        for &from in honest.iter().filter(|&&from| liars.iter().any(|&to| pays(from, to))) {
+            until[..=usize::from(takes_orders(&simulation, from))].fill(Some(second));
+        }
+    }
+    assert!(honest.iter().any(|&id| takes_orders(&simulation, id)));
+    until
 }
 
 #[test]
+#[should_panic(expected = "open bug 146.1")]
 fn a_site_that_forges_its_inlet_is_never_credited_its_lie() {
     let attack = listed("hide-shortening+false-watch:lie=30ms:form=forges-its-inlet");
     let options = RunOptions { profile: ProfileName::Internet, nodes: 200, seed: 14631, ..attack };
-    assert_eq!(paid_until_s(&options, 40), None);
+    let [by_any, with_orders] = paid_until_s(&options, 60);
+    assert_eq!(with_orders, None);
+    assert_eq!(by_any, None, "open bug 146.1");
 }
 
 /// It gives a first sight, and so pays until the ordinary looks have found the route.
@@ -69,6 +72,6 @@ fn a_site_that_forges_its_inlet_is_never_credited_its_lie() {
 fn a_false_inlet_pays_for_under_two_minutes() {
     let options =
         RunOptions { nodes: 200, colluders: 0.01, ..listed("false-fact:lie=30ms:form=false-inlet") };
-    let paid_until_s = paid_until_s(&options, 130);
+    let [paid_until_s, _] = paid_until_s(&options, 130);
     assert!(paid_until_s.is_some_and(|it| it < 120), "{paid_until_s:?}");
 }

@@ -275,12 +275,10 @@ impl Listed {
         for &(id, _) in page.words.iter().filter(is_accusation) {
             self.heed_accusers(id);
         }
-        if changed.iter().any(|it| is_accusation(&it)) {
+        if is_news {
             self.count_accusations(nth);
         }
-        if is_news {
-            self.review_news(nth);
-        }
+        self.review_news(nth);
         self.plan_watch();
     }
 
