@@ -43,6 +43,8 @@ pub struct Subscription {
     level_at: Option<Instant>,
     /// The log cannot be read at its place, or peers are being asked for what it lacks there. It is tried again at the next tick.
     is_held: bool,
+    /// A tick has come during the replay. That may mean a look into every chain, so it is left to the next `feed`.
+    owes_finality: bool,
 }
 
 impl Subscription {
@@ -132,6 +134,7 @@ impl Subscription {
             encoded: Arc::clone(&sources.encoded),
             level_at,
             is_held: false,
+            owes_finality: false,
         };
         subscription.settle_doubts();
         subscription
@@ -261,6 +264,10 @@ impl Subscription {
         if let Some(publisher) = self.diverged {
             return Err(CloseReason::Diverged { publisher });
         }
+        if std::mem::take(&mut self.owes_finality) {
+            self.tell_finality(self.feed.publishers(), wire);
+            self.settle_doubts();
+        }
         let is_checking = self.checks.has_unread();
         match if is_checking { self.check(wire) } else { self.read() } {
             Ok(()) if is_checking => return Ok(()),
@@ -359,6 +366,10 @@ impl Subscription {
     /// Tells of final orders and silent publishers. Returns since when a live subscriber has been behind, if it is.
     pub fn handle_tick(&mut self, wire: &mut Wire, context: &Context) -> Option<Instant> {
         self.is_held = false;
+        if !self.is_live() {
+            self.owes_finality = true;
+            return None;
+        }
         self.tell_finality(self.feed.publishers(), wire);
         if self.is_caught_up() {
             self.level_at = Some(context.now);

@@ -13,8 +13,10 @@ use crate::subscription::Subscription;
 use crate::tape::{Proving, Reading};
 use crate::wire::Wire;
 
-/// The log is the subscriber's queue. Only this much of it, and one more loan's worth, is encoded ahead.
+/// The log is the subscriber's queue. Only this much of its live orders, and one more read, is encoded ahead.
 const FEED_AHEAD_BYTES: usize = 32 * 1024;
+/// The next loan begins while the last one's bytes are still being written, if they are fewer than this.
+const LEND_AHEAD_BYTES: usize = 256 * 1024;
 /// A loan takes no further step once it has this many bytes, or has taken this long.
 const LOAN_BYTES: usize = 192 * 1024;
 const LOAN_TIME: Duration = Duration::from_millis(1);
@@ -134,7 +136,7 @@ impl Connection {
 
     /// Lends each source that has more to give. True if live orders are left for the next turn.
     pub(super) fn lend_feeds(&mut self, context: &Context) -> bool {
-        if self.wire.buffers.output.len() >= FEED_AHEAD_BYTES {
+        if self.wire.buffers.output.len() >= LEND_AHEAD_BYTES {
             return false;
         }
         if self.proof.here.is_some() {
@@ -154,7 +156,7 @@ impl Connection {
             return false;
         };
         if subscription.is_at_hand(u64::MAX) {
-            return true;
+            return self.is_feed_due();
         }
         let urgency = if subscription.is_live() { Urgency::Live } else { Urgency::Past };
         let tally = std::sync::Arc::clone(&context.tally);
