@@ -15,6 +15,20 @@
 
 An untimed host gets its datagrams each 0.5 ms, stamped with when they were due, so it sees no queue. Probes are not bunched, since its kernel answers those at once. A bunch gives way to any timed frame that falls due. Its node is checked by the hash of its last block, which covers every order. What the sample cannot show is a node that holds the right tape and hands its subscribers something else, or hands it over late.
 
+## What it gains
+
+**That is not shown.** One machine cannot give each of many hosts 20,000 datagrams a second, which is where a bunch holds ten. 48 daemons at an even 5,000 orders/s, with 15% colluding, overloaded a machine of 32 cores whose host kept a third of its time. Two runs of each gave these, in cores:
+
+| | Every node | `--sample 8` |
+|---|---|---|
+| Taps | 0.24, 0.32 | 0.04, 0.04 |
+| Traders, which includes publishing | 0.65, 0.94 | 0.62, 0.57 |
+| Three couriers | 1.43, 1.96 | 2.12, 1.89 |
+| Router | 0.33, 0.40 | 0.43, 0.38 |
+| The whole lab, in us for each packet | 19, 21 | 16, 17 |
+
+I expected the couriers to gain most. They did not: they were seconds behind in every run, and a courier that is far behind already groups its frames by host. An untimed host's stamped inlet also costs a second link. So the small step on a cluster must read `cores_used_by_lab`, which the report now has, before a large run is sized. What the sample surely saves is the read times, of which a quarter are left.
+
 ## The question that only more machines can answer
 
 One machine shows that a member can carry the flow of 4,000 played peers, and that real clerks can agree among played publishers. It cannot show **whether the repair, the following of blocks and the polling of thousands of real daemons stay stable when they all react to one fault at once**. Played peers never ask for repair, never switch feeds and never fall behind. The simulator has all of that, but no shared kernel, disk or scheduler, and it was kinder than every real run so far.

@@ -16,6 +16,21 @@ Figures are the tape thread's cores in `bench node --clerks 31 --role ordinary-e
 
 The profile was then flat, and nearly all of it was waiting for memory: a batch is last touched 300 ms before its block comes. So the last step removed three copies of all the heads for each block, and reads the batches by reference, since taking a count on each one makes the processor wait for it before it reads the next.
 
+On a quiet machine of 32 cores, b03e568d and all these steps ran by turns:
+
+| | b03e568d | With this |
+|---|---|---|
+| Tape thread at an even 20,000 orders/s, three runs, cores | 0.144, 0.136, 0.147 | 0.060, 0.060, 0.056 |
+| Its wake-ups a second | 311, 204, 281 | 48, 58, 54 |
+| At an even 60,000, one run | Not run | 0.162, with every order on the tape |
+| A clerk among 4,000 at 20 orders/s, with 128 followers, one run: in all, and its tape thread | 0.22, 0.065 | 0.13, 0.030 |
+| 100 daemons at 1,000 orders/s, one run: their tape threads' cores and sleeps a second | 2.56, 16,300 | 1.67, 12,450 |
+| The same venue's nodes in all | 19.7 | 18.4 |
+
+The newer build has other changes too, so only the tape thread's figures are this work's. The played members of `bench venue` poll as each build's own members do. **The targets of 0.04 for a member and 0.05 for an idle clerk are missed.** A run at an uneven 200,000 orders/s gave no result within 45 s, and I did not find whether the rig or the node failed. By arithmetic, 2.7 us a batch would be 0.54 cores at an even 200,000.
+
+I expected the 100 daemons' threads to sleep about 50 times a second, as the lone member's does. They sleep 125 times, and I did not split that between clerks and members. What is left to try: a clerk's turn of 20 ms, a second check of the certificate that a node's own clerk has made, one wake-up for all of an entry's pieces, and two of the three copies of each record. What remains of the idle clerk is mostly its 2,300 datagrams a second to followers.
+
 The batches at hand are a plain map that follows the log's tail, up to 64 MiB. A full map stops reading, and later goes on from the log's files, in order. The study's two halves dropped the oldest batches, which are just those that a late tape needs next. A wrong version in the map can spoil nothing, because the brief must lead to its certificate's hash.
 
 **Not built:** letting the tape point into the log. It would halve the bytes written, but after a power cut a final batch may be in no log, and the log keeps less than the tape.

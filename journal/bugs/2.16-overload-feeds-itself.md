@@ -45,6 +45,16 @@ At a capacity of 210 the venue showed about 135 of the 178 orders a second that 
 **What is not shown.** The runs that first showed it have not been repeated with the present rules: 4,000 daemons on too few machines, a start of 560 daemons on eight cores, and a restart of 512.
 The causes of the last two were never found. They need many quiet machines, so no test plays them, and they may still fail.
 
+**The start of 560 daemons on eight cores was run again, and still fails.** With `lab run --nodes 560 --colluders 0 --estimator direct-ping --relaxed`, no node was ready after 85 s, and the one that was shown could not reach enough of the venue. The cores were full before the lab had started two thirds of the daemons, which took it over 14 s.
+
+| Threads, in cores, about 30 s after the start | Before [the tape's thread slept more](../a-members-tape.md#sleeping) | After |
+|---|---|---|
+| Core | 4.4 | 5.9 |
+| The tape's, and their wake-ups a second | 2.2 and 53,000 | 1.3 and 24,000 |
+| Each daemon's main thread, and the lab's beside it | 0.8 | 0.8 |
+
+So each daemon has 0.014 cores, and a third of that went on threads that had nothing to do. An idle member took 0.03 cores in `bench venue`, so this venue needs about twice these cores merely to stand still. That explains today's failure, but not that of 0.2.0, which had no tape. What the core threads spent their time on was not profiled, so a storm of retries is not ruled out. A listed venue of 560 on 32 cores did not finish within 130 s either, and was not traced. Nor was the restart of 512.
+
 **With the tape.** `bench/overload.py --cases swamp` offers 28 daemons ten times their capacity from their first order. [That capacity is defined more strictly](../starved-tape.md), so the load is lighter than the tester's. The simulator's 30 slow hosts, at ten times theirs, were up to 3.6 s behind
 in the first 5 s and 0.23 s in the next, on six seeds. The tester's fifty daemons [no longer fit one core](68.3-fifty-daemons-no-longer-fit-one-core.md), so that case stays open.
 

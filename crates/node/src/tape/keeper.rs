@@ -312,13 +312,12 @@ impl Keeper {
         }
         let has_untold = !self.awaits_time(now) && self.tell_core();
         let has_more = has_more || has_batches || has_untold;
+        let awaits_clerks = self.outlook.has_met_peers && self.time_awaited_since.is_some();
         let wait = self.replica.next_turn(now, self.outlook.has_met_peers);
         match (has_more, self.finality_feed.awaits_core()) {
             (true, _) => Duration::ZERO,
             (false, true) => QUICK_TURN,
-            _ if self.terms.clerks.contains(&self.setup.me) || self.time_awaited_since.is_some() => {
-                wait.min(TURN)
-            }
+            _ if self.terms.clerks.contains(&self.setup.me) || awaits_clerks => wait.min(TURN),
             _ => wait,
         }
     }
