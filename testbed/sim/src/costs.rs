@@ -62,6 +62,9 @@ impl Costs {
     pub fn measured(nodes: usize, link_mbit_s: u32) -> Self {
         // A small venue's waking is fitted to the lab's median head start at 100 nodes.
         let (threads, copy_ns, cold_ns) = if nodes >= 500 { (16, 3500, 12_000) } else { (1, 2200, 21_000) };
+        // With helpers, a full core thread takes 11.9 us over a one-order batch and its datagram. A small venue has none.
+        let (receive_ns, check_batch_ns, helped_speed) =
+            if threads > 1 { (6500, 16_200, 3) } else { (9000, 15_000, 1) };
         let stall =
             |every_us: u64, lasts_us: u64| Stall { every_ns: every_us * 1000, lasts_ns: lasts_us * 1000 };
         Self {
@@ -72,12 +75,12 @@ impl Costs {
             watch_ns: 120_000,
             wake_ns: 30_000,
             hello_ns: 130_000,
-            receive_ns: 9000,
+            receive_ns,
             untimed_ns: 1550,
             fanout_ns: 10_000,
             forward_ns: 4500,
-            check_batch_ns: 15_000,
-            helped_speed: if threads > 1 { 2 } else { 1 },
+            check_batch_ns,
+            helped_speed,
             plan_copy_ns: 140,
             plan_shard_ns: 40,
             plan_payload_ns: 210,
