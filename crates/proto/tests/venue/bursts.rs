@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use evencast_proto::RoutePolicy;
 use evencast_proto::wire::{Frame, Lane, Shard};
 
 use crate::arena::Arena;
@@ -12,28 +11,26 @@ const TIGHT: Duration = Duration::from_micros(150);
 const PUBLISHER: usize = 151;
 const GROUP: usize = 100;
 
-/// Too many peers for every copy to go twice. Node 1 can fetch nothing, and `lose` picks one of its datagrams.
-fn lags_after_one_loss(route: RoutePolicy, order_bytes: usize, nth: usize) -> Vec<Duration> {
-    let mut net = Net::new(132, 1);
-    (net.route, net.places_us) = (route, (0..132).map(|node| node * 10).collect());
-    let mut net = net.started();
-    net.publish(0, 10, order_bytes, ms(4));
-    let seen = std::cell::Cell::new(0);
-    net.passes = Box::new(move |from, to| to != 1 || from == 0 && seen.replace(seen.get() + 1) != nth);
-    net.publish(0, 10, order_bytes, ms(4));
-    net.run(ms(20));
-    net.lags(1)
-}
-
 #[test]
 fn a_busy_publishers_next_batch_makes_good_any_one_lost_datagram() {
-    for (order_bytes, datagrams) in [(100, 1), (2000, 4)] {
-        for nth in 0..datagrams {
-            let lags = lags_after_one_loss(RoutePolicy::Auto, order_bytes, 4 + nth);
-            let late: Vec<_> = lags.iter().filter(|&&lag| lag > 2 * TIGHT).collect();
-            assert!(lags.len() == 20 && late.len() <= 1, "{order_bytes} bytes without {nth}: {lags:?}");
-            assert!(late.iter().all(|&&lag| lag < ms(5)), "{lags:?}");
-        }
+    // Too many peers for every copy to go twice.
+    let mut net = Net::new(132, 1);
+    net.places_us = (0..132).map(|node| node * 10).collect();
+    let mut net = net.started();
+    // A small batch is one datagram, and a larger one three shards and a key.
+    for (order_bytes, lost) in [(100, 4), (2000, 4), (2000, 5), (2000, 6), (2000, 7)] {
+        let (before, seen) = (net.lags(1).len(), std::cell::Cell::new(0));
+        net.publish(0, 10, order_bytes, ms(4));
+        // Node 1 hears only the publisher, so its neighbours can repair nothing.
+        net.passes = Box::new(move |from, to| to != 1 || from == 0 && seen.replace(seen.get() + 1) != lost);
+        net.publish(0, 10, order_bytes, ms(4));
+        net.run(ms(20));
+        let lags = net.lags(1).split_off(before);
+        let late: Vec<_> = lags.iter().filter(|&&lag| lag > 2 * TIGHT).collect();
+        assert!(lags.len() == 20 && late.len() <= 1, "{order_bytes} bytes without {lost}: {lags:?}");
+        assert!(late.iter().all(|&&lag| lag < ms(5)), "{lags:?}");
+        net.passes = Box::new(|_, _| true);
+        net.run(ms(200));
     }
 }
 
