@@ -58,3 +58,21 @@ A ration was a multiple of the present flow. So after a burst it followed the fl
 
 ## The size lead
 A shard could leave 40 ms early on a crowded wire, and more once its instant had moved. It now arrives at most 9.2 ms ahead, and a body whose instant moves by more than 2 ms is booked again. On a link that cannot carry one body in that time no booking helps, and the first stands.
+
+## Results
+A node of a large venue is now charged 11.9 us for a one-order batch and its datagram, which is what a full core thread was measured to take at 80,000 a second. The split between the two is the old one, scaled. A relay is charged 4.5 us for each datagram, as measured, and a wake-up of 10 us for each shard. These figures are at p99, on seed 8123, which was new.
+
+| Scenario | Head start | Hand-over | Longest size lead | Refused |
+|---|---|---|---|---|
+| wave | 0.17 ms | 23 ms | 7.2 ms | 0 |
+| The same under `withhold` | 0.17 ms | 22 ms | 7.0 ms | 0 |
+| burst-from-one, with a venue's rate that allows it | 0.17 ms | 0.45 ms | 7.0 ms | 0 |
+| burst-from-all | 0.18 ms | 20 ms | 6.1 ms | 0 |
+| burst-upon-burst | 0.18 ms | 67 ms | 6.6 ms | 0 |
+| The same with 0.1% loss | 0.20 ms | 67 ms | 6.6 ms | 0 |
+
+No shard was dropped as over its rate. With the old charges, on seed 7001, the head starts were already 0.17 to 0.27 ms, but the wave's was 2.6. With the new ones it is 0.28, so **the wave's figure rests on the charges**, and I did not trace why. The hand-over's gain is all from the charges. It stays over 5 ms until a core thread takes 130,000 batches, or 250,000 shards, a second.
+
+full-link ran only on seed 7001, with the old charges and four rebookings. It had a head start of 0.18 ms and a hand-over of 24 ms. But its full link refused 19,089 orders, where it had refused 16,703, and its size lead was 15 ms at p99 and 22 at worst. A body may now be booked again twelve times. The run that would have shown whether that is enough ran out of time.
+
+A real ordinary node lost no order under `bench node --hostile flood,volley`, and handed over in 6.2 and 35 ms at p99. Nothing was run under `host-only`.

@@ -49,4 +49,26 @@ I had expected larger shards to save bytes. They cost more, since the number of 
 | Helpers called by slots of 64 us, not 32. Not kept, since copies wait longer by design | 240 | 6.8 | 273 us |
 | Crowds sealed 700 us ahead, as before | 271 | 7.6 | 244 us |
 
-Two things surprised me. The planner spent each saving on more batches, since it aimed for four cores of sending. It now aims for three. And sealing only 60 us ahead took a quiet publisher's crowd from 301 to 462 us, because its threads wake late and its keys are cold. So a burst that follows none is sealed 700 us ahead, and the others 120.
+Two things surprised me. The planner spent each saving on more batches, since it aimed for four cores of sending. It now aims for three. And sealing only 60 us ahead took a quiet publisher's crowd from 301 to 462 us, because its threads wake late and its keys are cold.
+
+## Results
+These runs, of 6 s, sealed a busy publisher's crowds 120 us ahead. Pairs are p50 / p99.
+
+| | Cores | Gbit/s | Head start from the sender, us | Departure error, us | Added delay, ms |
+|---|---|---|---|---|---|
+| The busiest on seed 1, before | 8.5 | 6.4 | 215 / 323 | 17 / 115 | 14.7 / 18.9 |
+| After | 6.8 | 5.1 | 241 / 483 | 15 / 214 | 15.1 / 20.6 |
+| On seed 2, before | 9.2 | 7.2 | 215 / 387 | 18 / 310 | 15.1 / 27.9 |
+| After | 6.5 | 5.2 | 226 / 489 | 16 / 379 | 15.0 / 19.9 |
+| A quiet publisher's sending threads, before | 0.20 | | 286 / 468 | 27 / 194 | 12.4 / 12.6 |
+| After | 0.15 | | 279 / 1,152, of 32 bursts | 23 / 198 | 12.3 / 12.9 |
+
+Before and after ran on two such machines, and not in turn. About 0.2 of the cores saved are other threads' gains.
+
+**The crowd's tail was later, so crowds are sealed 700 us ahead again.** The head start at p90 was 256 to 265 us before, 314 to 367 in five runs with a short lead, and 277 in the one run with 700. That costs each helper a second wake-up, or about 0.6 cores in all by the table above. The final form was not timed, so expect a little over 7 cores.
+
+## What is left
+- Neither 4 cores nor 4 Gbit/s is reached. By the model, 4 Gbit/s takes a batch about every 7 ms, and the cores need more.
+- A shard could ride in the datagram of an earlier key to its holder, which would spare a third of the datagrams. It would widen crowds on the link.
+- A relayed datagram still costs 4.5 us, though no longer on the core's thread.
+- The spacing among 10,000 has only a unit test, and I did not time the sending of 100 daemons.

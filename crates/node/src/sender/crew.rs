@@ -12,11 +12,8 @@ use super::outlet::GROUP;
 pub const SLOT_NS: u64 = 32_768;
 /// Loose shards are counted in slots this long, together with the copies.
 const LONG_SLOT_NS: u64 = 8 * SLOT_NS;
-/// A crowd is sealed this long before it begins, by threads that then stay awake for it.
-const SEAL_AHEAD: Duration = Duration::from_micros(120);
-/// The same for a burst that follows none within the second time, since threads then wake later and the keys have left the cache.
-const SEAL_COLD: Duration = Duration::from_micros(700);
-const WARM_FOR: Duration = Duration::from_millis(20);
+/// A crowd is sealed this long before it begins, so that all is ready, and the sleep before it is a short and exact one.
+const SEAL_AHEAD: Duration = Duration::from_micros(700);
 /// Slots for two seconds: longer than any burst lasts.
 const SLOTS: usize = 1 << 16;
 
@@ -37,8 +34,6 @@ pub struct Crew {
     copy_ns: u64,
     short: Ring,
     long: Ring,
-    /// When the last burst that was booked begins.
-    last_burst: Instant,
 }
 
 /// The datagrams in each slot, with its number.
@@ -63,7 +58,7 @@ impl Crew {
         let count = |slot_ns| if threads > 1 { SLOTS * SLOT_NS as usize / slot_ns as usize } else { 0 };
         let [short, long] =
             [SLOT_NS, LONG_SLOT_NS].map(|slot_ns| Ring { slot_ns, slots: vec![(0, 0); count(slot_ns)] });
-        Self { threads, copy_ns: copy_ns.max(1).into(), short, long, last_burst: Instant::ZERO }
+        Self { threads, copy_ns: copy_ns.max(1).into(), short, long }
     }
 
     pub fn set_cost(&mut self, copy_ns: u32) {
@@ -72,7 +67,7 @@ impl Crew {
 
     /// What these departures newly ask of each thread. The first sends whatever is due, and no more.
     pub fn book(&mut self, exact: &[Departure], loose: &[Departure]) -> Vec<Rota> {
-        let Self { threads, copy_ns, ref mut short, ref mut long, ref mut last_burst } = *self;
+        let Self { threads, copy_ns, ref mut short, ref mut long } = *self;
         let mut rotas = vec![Rota::default(); threads];
         if threads == 1 {
             return rotas;
@@ -82,9 +77,6 @@ impl Crew {
             let (before, each) = (ring.add(wave[0].at, wave.len()), per_thread(ring.slot_ns));
             before.div_ceil(each).clamp(1, threads)..(before + wave.len()).div_ceil(each).clamp(1, threads)
         };
-        let begins = exact.first().map_or(*last_burst, |first| first.at);
-        let ahead =
-            if begins < std::mem::replace(last_burst, begins) + WARM_FOR { SEAL_AHEAD } else { SEAL_COLD };
         let (mut first, mut crowd_began) = (0_usize, None);
         for wave in exact.chunk_by(|a, b| a.at == b.at) {
             let at = wave[0].at;
@@ -94,7 +86,7 @@ impl Crew {
             if wave.len() >= threads * per_thread(SLOT_NS) / 4 {
                 let began = *crowd_began.get_or_insert(at);
                 for block in first.div_ceil(GROUP)..(first + wave.len()).div_ceil(GROUP) {
-                    rotas[1 + block % (threads - 1)].blocks.push((began - ahead, block));
+                    rotas[1 + block % (threads - 1)].blocks.push((began - SEAL_AHEAD, block));
                 }
             } else {
                 crowd_began = None;
