@@ -49,3 +49,16 @@ Once every member has said that it has no more, the node goes on from there, and
 
 Marshal opens files for every epoch from 0 to its own when it starts on old files. Nobody had noticed at epoch 50. At 2^32, after a restart of the tape, the clerk's thread spun and took 400 MB a second.
 About 260 seeds of quick restarts in virtual time showed nothing, since none restarted the tape first. A backtrace from the tester's saved disks showed it at once. The engine now gets the epoch modulo 16.
+
+## The 55 MB/s
+
+`bench venue` showed a clerk writing 55 MB/s at an even 20,000 orders/s, where a member writes 14 and the simulated clerk's file takes 10. My first guess was the rewrites, which add only about a quarter.
+
+Most of it never reached the disk. Linux caches a large write in large folios, and `/proc/PID/io` counts a whole folio each time that one byte of it is dirtied. A rewritten file began with a folio of 2 MB, and every sync changed a head in it. In a script of 100 syncs, that counted as 211 MB, against 1.8 MB with the heads written apart. The device took 3.1 MB either way. The heads are now written apart, which corrects the figure and spares the disk nothing.
+
+What is left is real: the batches that the clerk votes for, at about 6 MB/s, and by my reading three copies of each proposal in the engine's archives. A member's 14 leave only 1 of the target's 15, so both must go. Neither change is built:
+
+| Option | What it needs |
+|---|---|
+| Save only the batches that the node's log has yet to sync. That log commits every 37 ms at this rate, so nearly none would be left | A replay by chain is not enough, since the log takes a proven cheat's batches back, and the clerk may have voted for one. The clerk must save a position, and the log must be scanned from there and not retire it. This would also close [83.20](bugs/83.20-no-setting-limits-the-clerks-file.md) |
+| Log a repeated proposal as a reference to its first copy | A new mark at the file's head, since 475c4788 would stop at the unknown record and still call the file whole |
