@@ -101,9 +101,6 @@ impl Reports {
 
 /// How many times its least size a page or a proposal may be.
 pub fn stride(links: &Links) -> usize {
-    if evencast_tape::is_tried("stride") {
-        return 14;
-    }
     (MANY_CLERKS / (links.peers().count() + 1)).max(1)
 }
 

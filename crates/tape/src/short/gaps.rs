@@ -5,7 +5,6 @@ use serde::{Deserialize, Serialize};
 /// Each gap is its high part in zeros, a one, and its low `shift` bits.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Gaps {
-    padding: Vec<u8>,
     shift: u8,
     bits: Vec<u8>,
 }
@@ -25,14 +24,7 @@ impl Gaps {
             }
             at += 1 + shift as usize;
         }
-        Self { padding: Vec::new(), shift: shift as u8, bits }
-    }
-
-    /// As large as two plain bytes for each value.
-    pub fn padded(values: &[usize]) -> Self {
-        let gaps = Self::of(values);
-        let bytes = if crate::is_tried("four") { 2 * values.len() } else { 0 };
-        Self { padding: vec![0; bytes.saturating_sub(gaps.bits.len())], ..gaps }
+        Self { shift: shift as u8, bits }
     }
 
     /// None unless there are at most `most`, and all are under `limit`.

@@ -145,7 +145,7 @@ impl RowIndex {
     /// As [`Self::find`], if a reader is likely to find `row` by that name too.
     pub(super) fn confirm(&self, name: RowName, row: &Row) -> Option<Entry> {
         let is_misread = || self.misread_until.get(&row.publisher).is_some_and(|&it| it > self.taped);
-        if matches!(name, RowName::Nth { .. }) && (is_misread() || crate::is_tried("printed")) {
+        if matches!(name, RowName::Nth { .. }) && is_misread() {
             return None;
         }
         self.find_within(name, WRITTEN_DEPTH).filter(|it| it.row() == *row)

@@ -64,7 +64,7 @@ impl Writer<'_> {
             self.meaning.0.push(entry);
         }
         Listing {
-            publishers: Gaps::padded(&Vec::from_iter(rows.iter().map(|it| it.publisher.index()))),
+            publishers: Gaps::of(&Vec::from_iter(rows.iter().map(|it| it.publisher.index()))),
             printed: split(printed, rows.len()),
             whole: split(whole, rows.len()),
         }
