@@ -18,6 +18,8 @@ pub const ASK_EVERY: Duration = Duration::from_millis(150);
 const PAGE: usize = 24;
 /// A leader's work for each slot grows with the clerks, so half as many as this may send twice as much at once.
 const MANY_CLERKS: usize = 28;
+/// Short messages cost a leader's link little, so only its processor limits them.
+const SHORT_STRIDE: usize = 4;
 /// The link repeats what it loses, so until then a page that is asked for again is on its way, or waits to be read.
 const PAGE_AGAIN_AFTER: Duration = Duration::from_secs(1);
 const PAGE_ROWS: usize = 1 << 16;
@@ -100,8 +102,9 @@ impl Reports {
 }
 
 /// How many times its least size a page or a proposal may be.
-pub fn stride(links: &Links) -> usize {
-    (MANY_CLERKS / (links.peers().count() + 1)).max(1)
+pub fn stride(links: &Links, shorthand: &Shorthand) -> usize {
+    let least = if shorthand.is_spoken { SHORT_STRIDE } else { 1 };
+    (MANY_CLERKS / (links.peers().count() + 1)).max(least)
 }
 
 impl Listener {
@@ -119,7 +122,7 @@ impl Listener {
         now: Instant,
     ) {
         let (mut rows, mut sent, from) = (0, 0, first.max(self.next));
-        for report in reports.from(first).take(PAGE * stride(links)) {
+        for report in reports.from(first).take(PAGE * stride(links, shorthand)) {
             if report.sighting.slot >= self.next {
                 links.send(to, shorthand.report(report, now), now);
                 (self.next, sent) = (report.sighting.slot + 1, sent + 1);
