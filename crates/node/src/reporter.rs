@@ -94,7 +94,7 @@ impl Reporter {
         }
         self.next_sample = view.now + SAMPLE_PERIOD;
         let (sender, lateness) = view.dispatch.outgoing().sender.counters();
-        let dropped = view.shared.wire.socket.dropped().unwrap_or(0);
+        let dropped = view.shared.wire.socket.dropped().unwrap_or(0).wrapping_add(view.tape.dropped());
         let totals = Totals {
             protocol: view.core.counters().clone(),
             sender,

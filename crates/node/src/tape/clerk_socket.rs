@@ -61,6 +61,10 @@ impl ClerkSocket {
         }
     }
 
+    pub fn dropped(&self) -> u32 {
+        self.socket.dropped().unwrap_or(0)
+    }
+
     pub fn is_spoken(&self) -> bool {
         self.is_spoken.load(Ordering::Relaxed)
     }

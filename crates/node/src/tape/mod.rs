@@ -313,6 +313,11 @@ impl Tape {
         !waiting.is_empty()
     }
 
+    /// How many datagrams the kernel has dropped at the clerk's socket.
+    pub fn dropped(&self) -> u32 {
+        self.clerk_socket.dropped()
+    }
+
     pub fn disk_fails(&self) -> bool {
         self.desk.status.load().disk_fails
     }
