@@ -22,6 +22,8 @@ use crate::clocks::Clocks;
 const MOST_WAITING: usize = 1 << 17;
 /// Beside a busy timed path, the clerk then gets a quarter of a core that they share.
 const NICENESS: i32 = 5;
+/// However long a turn has taken. A clerk that is short of a core would otherwise take one turn after another.
+const LEAST_REST: Duration = Duration::from_micros(500);
 /// A read of the log gives about 256 KiB.
 const MOST_LOG_READS: usize = 32;
 
@@ -184,8 +186,9 @@ impl Shared {
             });
             self.socket.send(notes.drain(..));
             *lock(&self.status) = clerk.status(now.mono);
-            let rest = if has_more { Duration::ZERO } else { clerk.rest() };
-            thread::sleep(now.mono + rest - clock::mono());
+            if !has_more {
+                thread::sleep((now.mono + clerk.rest() - clock::mono()).max(LEAST_REST));
+            }
         }
     }
 }
