@@ -43,7 +43,7 @@ The rest is flat. Collecting garbage takes 2 to 3 us.
 
 ## The result
 
-`interfaces.py` sent 200,000 orders of 20 bytes. With the machine's load at about 20, one run gave 56,600 a second for a publisher and 34,900 for a writer. With it over 100, three runs gave 30,000 to 31,800, and 22,100 to 24,600. **So the writer has not reached 40,000**, and the publisher does only on cores of its own. Neither was timed on a quiet machine. Having the node sum up a writer's turns is the next step.
+`interfaces.py` sent 200,000 orders of 20 bytes. With the machine's load at about 20, one run gave 56,600 a second for a publisher and 34,900 for a writer. With it at 80 or more, six runs gave 30,000 to 45,900, and 22,100 to 30,000. **So the writer has not reached 40,000**, and the publisher did so in only two runs of seven. Neither was timed on a quiet machine. Having the node sum up a writer's turns is the next step.
 
 ## What it costs
 

@@ -13,6 +13,6 @@
 | It is off by default | It takes a whole core, with or without orders |
 | Neither Python nor the command has it | A spinning thread would fight the trader's own code for the interpreter, and the command's reader sleeps on a pipe anyway |
 
-One run of `timing.py` at 5,000 orders/s, on six cores of a busy machine, gave 375 us at p50, against 594 asleep on the same socket and 483 on TCP. Its tails were the machine's. The cores that it saves the node were not measured apart.
+Four runs of `timing.py` at 5,000 orders/s, with three nodes on six cores of a busy machine, gave 375 to 484 us at p50. Asleep on the same socket they gave 576 to 624, and the bare forwarder 53 to 60. The tails were 2 to 5 ms either way. The cores that it saves the node were not measured apart.
 
 Before, a trader could keep the runtime awake with a task that always yields. The node's write then still had to notify an epoll set. The rigs used that, and now use this.
