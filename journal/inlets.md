@@ -32,10 +32,11 @@ The gateway's depth must come from a quoted TTL, although echoes find it at once
 | 475c4788, by the trial's report | 127 | Not by 70 s | | 165 us |
 | The trial | 0 | 44 to 51 s | | 982 us |
 | Knocks, with the old sweep | 0 | **51 s** | **By 60 s** | 138 us at p99, and **179 us** at most |
+| 1bce40e3, on the new seed 14641 | Under 1% | **51 s** | Only 6% by 62 s, when the run ended | 131 us at p99, and **150 us** at most |
 
     evencast sim run --seed 8104 --cipher stand-in --no-noise --no-twin --vouch all --pin-subnets --nodes 1000 --rate 200 --seconds 1 --warm-up-least 70 --warm-up-limit 70 --watch-opening --attack host-only:without=queue-at-sender
 
-**No run was made with 4,000 nodes.**
+In both runs a watcher still went by its own knock. **No run was made with 4,000 nodes.**
 
 ## The trial's two misses
 The 982 us did not recur on its seed. The trial's report found that they needed its fourth rule, which [the product has in another form](routes-adrift.md). I did not rebuild the trial, so their cause is not traced, and nor is that of the 318 us.
