@@ -19,3 +19,21 @@ On wire 5, notices and clerks' notes have lanes of their own, which the kernel s
 No release has checked a notice's signature, and no clerk passes a notice on. So publishers no longer sign one, and wire 4 carries zeros in its place.
 
 A test network's hostile clerk still sends through the core, where its conduct can change each note. The core still carries wire 4's notices and notes, so that code goes only with wire 4.
+
+## What it gained
+
+These are single runs on a quiet machine of 32 cores, with short rows too, and with the same day's changes to the rest of the node.
+
+| | Before | After |
+|---|---|---|
+| `bench venue --clerks 4 --flow even --seconds 6`: the longest lag | Up to 9 s | 0.4 s at the clerk that was read, with 99% final within 500 ms at all |
+| A clerk's cores | 1.4-1.5 | 1.2, of which its thread 0.39 and the core's 0.63 |
+| Its writes, MB/s | 55 | 24, where a member writes 14.6 |
+| Late orders | None | 0.2%. The benchmark itself was up to 26 ms late, and the grace is 25 |
+| 100 daemons at 1,000 orders/s: the 31 clerks' threads, cores | 4.5 | 3.6 |
+| Their turns on a core, each second | 39,000 sleeps | 6,300 |
+| The whole venue, cores | 21 | 16.7 |
+
+So I was wrong that wake-ups were the clerks' cost. Six times fewer saved only a fifth. The rest has not been profiled, and I suspect the work of each view, which proposals of two blocks would halve.
+
+On six cores of a very busy machine, two runs at 20,000 orders/s had 99.7% of the orders late. The benchmark itself was a second late in both, and I did not trace why.
