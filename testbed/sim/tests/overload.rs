@@ -8,7 +8,7 @@ use evencast_world::{EstimatorName, Flow, RunOptions};
 const NODES: usize = 30;
 const SLOWDOWN: u32 = 150;
 /// In orders a second. The first test holds it to its definition.
-const CAPACITY: f64 = 120.0;
+const CAPACITY: f64 = 160.0;
 const RUNS: u64 = 25;
 
 /// Its length in seconds, its load as a multiple of the capacity, and any event.
@@ -173,12 +173,24 @@ fn a_slow_minority_falls_behind_alone_and_the_measures_show_it() {
     assert!((0.85..0.9).contains(&mixed.timely_share) && quick.timely_share > 0.999);
 }
 
-#[test]
-fn colluders_that_cry_overload_and_stuff_make_no_honest_publisher_refuse() {
+/// The share of honest orders that are timely, at this multiple of the usual load.
+fn timely_beside_stuffers(load: f64) -> f64 {
     let event = r#"do = "burst", nodes = "colluders", load = 4, for_s = 8"#;
     let report = play(&[(2.0, 0.5, ""), (3.0, 0.5, event), (5.0, 0.5, "")], (100, SLOWDOWN), |options| {
         (options.colluders, options.attack) = (0.15, Some("cry-overload".into()));
+        options.rate *= load;
     });
     assert_eq!(report.refused, 0);
-    assert!(report.phases[2].timely_share > 0.95);
+    report.phases[2].timely_share
+}
+
+#[test]
+fn colluders_that_cry_overload_and_stuff_make_no_honest_publisher_refuse() {
+    assert!(timely_beside_stuffers(1.0) > 0.95);
+}
+
+#[test]
+#[should_panic(expected = "open bug 148.1")]
+fn nor_do_they_delay_honest_orders_by_a_smaller_excess() {
+    assert!(timely_beside_stuffers(0.75) > 0.95, "open bug 148.1");
 }

@@ -1,0 +1,21 @@
+# 148.1: Colluders that overload a venue only a little delay honest orders (open)
+
+A model found it when four tests of `testbed/sim/tests/overload.rs` failed. Figures are simulated.
+
+**Why they failed.** On wire 5 a clerk's own thread reads notices, and the simulator charges only the core thread. So the slow hosts' capacity rose from 120 orders a second back to 160, where it was before notices were always sent. With notices charged as before, three of the four passed. At 160 all pass, with every limit and seed as it was, so that is the constant again.
+
+**What the fourth showed.** `colluders_that_cry_overload_and_stuff…` had 85% of honest orders timely at the lighter load, and over 95% at the heavier. It failed at 120 with notices charged too, so the new constant alone would have hidden something. I played its scenario at other rates, on seeds 1 to 8. The table counts the seeds under 95%, and gives the worst share.
+
+| Rate | 60 | 70 | 80 | 90 | 100 | 110 | 120 | 140 | 160 |
+|---|---|---|---|---|---|---|---|---|---|
+| b03e568d, whose capacity is 120 | 6, 75% | 3, 84% | 1, 95% | 0 | 2, 89% | 0 | 0 | 1, 85% | 1, 93% |
+| eba1b42c, whose capacity is 160 | 2, 91% | 6, 84% | 6, 83% | 2, 90% | 4, 83% | 3, 83% | 3, 85% | 0 | 0 |
+
+So the earlier build has the fault too, at lower rates. The newer one misses on 26 of 72 runs against 14, so it may be worse, and that was not traced.
+
+**The likely cause**, by reading alone, is that the intake makes senders take turns only once datagrams usually wait over `LONG_WAIT`, which is 100 ms. An order is timely within the same 100 ms. A small excess keeps the wait near that edge, and a large one crosses it at once.
+
+**A wrong guess.** I suspected the rule that ends a ration with its burst. Switching it off changed none of the four tests.
+
+## State
+It is open. `nor_do_they_delay_honest_orders_by_a_smaller_excess` keeps the test's former load of 120, and is expected to fail.
