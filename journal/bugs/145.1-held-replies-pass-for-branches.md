@@ -14,5 +14,19 @@ Here three anchors had levels at 13, 20 and 12 ms. Each route with a held reply 
 | One route that widens twice fills all three places in the census | It could, but preventing that changed nothing on this seed |
 | A route counts only if most of its slower samples recur | The early side over 300 us ended on seeds 13202 and 13229, where it had lasted for 9 and 3 s. On 13228 it lasted for 1 s, against 8 |
 
+## It tipped the test
+On 6f047933 the same test gave 1,034 us against its limit of 500, after changes to the probes that did not touch the census.
+In second 25 alone, honest node 17 read that long before the median of honest sender 37, and 29 of that sender's honest peers were late. No colluder was the earliest.
+A log of the sender's census showed three false levels within 2.4 s, on a network that has no branches:
+
+| Route's floor | Level above it | Slower samples | Of those, near the level | Width counted |
+|---|---|---|---|---|
+| 100.0 ms | 5.0 ms | 7 | 3 | 7.4 ms |
+| 23.3 ms | 26.9 ms | 6 | 3 | 29.5 ms |
+| 88.1 ms | 27.3 ms | 6 | 3 | 29.0 ms |
+
+On none of these routes do most of the slower samples recur, so the last change above counts none of them. With it, the test passes unchanged.
+
 ## State
-Open. The last change has not been run against the whole suite of attacks, and is not in the product.
+That change is in the product. The bug is open for the rarer chance that remains, as on seed 13228, where three agreeing replies can be most of a route's slower ones.
+The change has a cost that has not been measured: a route whose true branch first recurs among more held replies is left out of the census until it widens.
