@@ -39,6 +39,25 @@ fn an_accepted_order_that_never_left_is_published_after_the_restart() {
     net.assert_everyone_has(0, &[(sequence, 1)]);
 }
 
+/// The interface counts the core's memory of ids from the first mark, and the core reads them only as it opens.
+#[test]
+fn a_start_that_sends_held_back_orders_gives_no_accepted_mark_until_it_has_read_its_ids() {
+    let mut net = Net::new(7, 1).started();
+    net.passes = Box::new(|from, _| from != 0);
+    let sequence = net.submit(0, 1, b"order").unwrap();
+    net.run(ms(1));
+    assert!(matches!(net.records(0).last(), Some(Record::Signed(_))));
+    restart(&mut net, 0, usize::MAX);
+    net.passes = Box::new(|_, _| true);
+    for _ in 0..5000 {
+        if net.core(0).accepted() == Sequence::ZERO {
+            net.run(ms(1));
+        }
+    }
+    assert!(net.core(0).accepted() > sequence);
+    assert_eq!(net.submit(0, 1, b"order"), Ok(sequence));
+}
+
 #[test]
 fn an_old_or_empty_disk_and_a_clock_set_back_reuse_no_number_and_double_no_order() {
     for records_kept in [0, 3] {
