@@ -11,7 +11,7 @@ A model found it when four tests of `testbed/sim/tests/overload.rs` failed. Figu
 | b03e568d, whose capacity is 120 | 6, 75% | 3, 84% | 1, 95% | 0 | 2, 89% | 0 | 0 | 1, 85% | 1, 93% |
 | eba1b42c, whose capacity is 160 | 2, 91% | 6, 84% | 6, 83% | 2, 90% | 4, 83% | 3, 83% | 3, 85% | 0 | 0 |
 
-So the earlier build has the fault too, at lower rates. The newer one misses on 26 of 72 runs against 14, so it may be worse, and that was not traced.
+So the earlier build has the fault too, at lower rates. The newer one misses on 26 of 72 runs against 14, and on 3 of 8 against none at three quarters of its capacity. A second reader, a model, judged the new constant fair, but this to be a regression that is parked and not fixed. It was not traced.
 
 **The likely cause**, by reading alone, is that the intake makes senders take turns only once datagrams usually wait over `LONG_WAIT`, which is 100 ms. An order is timely within the same 100 ms. A small excess keeps the wait near that edge, and a large one crosses it at once.
 
