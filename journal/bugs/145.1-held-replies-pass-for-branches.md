@@ -15,4 +15,4 @@ Here three anchors had levels at 13, 20 and 12 ms. Each route with a held reply 
 | A route counts only if most of its slower samples recur | The early side over 300 us ended on seeds 13202 and 13229, where it had lasted for 9 and 3 s. On 13228 it lasted for 1 s, against 8 |
 
 ## State
-Open. The last change has not been run against the whole suite of attacks, and is not in the product.
+The last change is in the product. It is open for the rarer chance that remains, as on seed 13228.

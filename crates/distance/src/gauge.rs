@@ -69,7 +69,8 @@ impl Census {
         } else if before.samples < TO_SEE_ALL_BRANCHES {
             self.repeats = self.repeats.saturating_add(1);
             self.deviant += u32::from((sample - before.floor).abs() > Micros::NOISE);
-            if after.has_recurred && (!before.has_recurred || after.width > before.width + Micros::NOISE) {
+            let is_news = !before.has_recurred || after.width > before.width + Micros::NOISE;
+            if after.has_recurred && is_news && after.keeps_to_levels() {
                 let share = after.width.0 / (after.floor.0 / 1000 + 1);
                 for (widest, new) in [(&mut self.widest, after.width.0), (&mut self.widest_share, share)] {
                     widest[2] = widest[2].max(new);
@@ -115,6 +116,12 @@ impl Gauge {
 
     fn recent(&self) -> &[Micros] {
         &self.recent[..KEPT.min(self.samples.into())]
+    }
+
+    /// Whether most of its slower samples recur. Among many held replies, three agree by chance now and then.
+    fn keeps_to_levels(&self) -> bool {
+        let slower = || self.recent().iter().filter(|&&it| it > self.floor + Micros::NOISE);
+        2 * slower().filter(|&&it| level::recurs(it, self.recent())).count() > slower().count()
     }
 
     pub fn is_uneven(&self) -> bool {
@@ -287,6 +294,22 @@ mod tests {
         let (gauges, census) = gauges(|_| 0);
         assert_eq!(census.widest(Micros(ROUTE)), Micros::ZERO);
         assert!(gauges.iter().filter(|it| it.is_uneven()).count() <= 5);
+    }
+
+    #[test]
+    fn three_held_replies_that_agree_among_more_that_do_not_show_no_branch() {
+        let mut census = Census::default();
+        for _ in 0..3 {
+            let mut gauge = Gauge::new(Micros(ROUTE));
+            for held in [22_000, 11_700, 25_000, 21_000, 11_750, 28_000, 11_800] {
+                for rtt in [ROUTE + held, ROUTE].map(Micros) {
+                    let (before, shift) = (gauge, gauge.sample(rtt, &census));
+                    census.count(&before, rtt, shift, &gauge);
+                }
+            }
+            assert!(gauge.is_uneven());
+        }
+        assert_eq!(census.widest(Micros(ROUTE)), Micros::ZERO);
     }
 
     #[test]
