@@ -36,3 +36,5 @@ A sender that withheld `fair` for that doubt would never say it. The member's ow
 | About a minute behind a flood | Silence is the same on the old route and the new. A flood that lets one probe in a hundred through stops 1,000 in a row once in 23,000 times. A shorter lease [was tried](10.2-failover-keeps-a-dead-hops-credit.md#state), and hands colluders the credits of honest sites |
 
 `a_route_that_shortens_loses_its_credit_at_once` is expected to fail.
+
+A way to follow such routes is in the history, from 64dff9d3 to 9aa928dd, with its own entry `journal/routes-that-shorten.md`. Among 200 simulated nodes it ended the early reads within 0.45 to 1.0 s. It is not in force, because neither the whole of the attack tests nor real routers have run on it.
