@@ -198,7 +198,7 @@ fn share_taken(cores: &[usize]) -> f64 {
 }
 
 /// Shares of some cores' time.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Load {
     pub busy: f64,
     /// Part of `busy`: a virtual machine was waiting for its host.

@@ -5,6 +5,7 @@
 use std::collections::BTreeSet;
 
 use evencast_client::Target;
+use evencast_types::NodeId;
 use evencast_world::Venue;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -14,6 +15,7 @@ use crate::lab::Lab;
 use crate::nodes;
 use crate::reading::{Reading, read_blocks};
 use crate::reckon::Fate;
+use crate::timesheet::Milestone;
 use crate::traders::Step;
 
 /// What one machine's honest nodes showed.
@@ -27,15 +29,21 @@ pub(crate) struct Finality {
 
 impl Finality {
     /// Every machine must call it. One of them finishes its `reading`.
-    pub fn read(lab: &Lab, mut reading: Reading) -> anyhow::Result<Self> {
+    pub fn read(lab: &mut Lab, mut reading: Reading) -> anyhow::Result<Self> {
         let furthest = |parts: Vec<u64>| parts.into_iter().max().unwrap_or(0);
         let last = lab.machines.agree(nodes::next_block(lab), furthest)?.saturating_sub(1);
-        let targets = Vec::from_iter(nodes::honest(lab, usize::MAX).map(|node| lab.target(node)));
+        let honest = Vec::from_iter(nodes::honest(lab, usize::MAX));
+        let targets = Vec::from_iter(honest.iter().map(|&node| lab.target(node)));
         let can_read = !targets.is_empty() && lab.returned_to.is_none();
         let first_of = |places: Vec<Option<u16>>| places.into_iter().flatten().min();
         let reader = lab.machines.agree(can_read.then_some(lab.machines.place()), first_of)?;
+        let (clock, asked_ns) = (lab.clock(), lab.clock().now_ns());
+        let ask = |(&node, target): (&NodeId, &Target)| {
+            let hash = hash_at(target.clone(), last);
+            async move { (node, hash.await, clock.now_ns().saturating_sub(asked_ns)) }
+        };
         let read = async {
-            let hashes = JoinSet::from_iter(targets.iter().map(|target| hash_at(target.clone(), last)));
+            let hashes = JoinSet::from_iter(honest.iter().zip(&targets).map(ask));
             if reader == Some(lab.machines.place()) {
                 reading.go_on(&targets, last, &lab.venue().orders).await;
             } else {
@@ -43,8 +51,15 @@ impl Finality {
             }
             hashes.join_all().await
         };
-        let last_hashes = tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(read);
-        Ok(Self { last_hashes, reading })
+        let answers = tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(read);
+        for &(node, hash, after_ns) in &answers {
+            let reason =
+                hash.is_none().then(|| nodes::status(lab, node)).flatten().map(|it| nodes::progress(&it));
+            if let Some(timesheet) = &mut lab.timesheet {
+                timesheet.note(Milestone::HasLastBlock, node, hash.map(|_| after_ns), reason.as_deref());
+            }
+        }
+        Ok(Self { last_hashes: answers.into_iter().map(|it| it.1).collect(), reading })
     }
 
     /// Over honest publishers' orders.

@@ -30,6 +30,7 @@ use crate::run::{Patience, Progress, Recording};
 use crate::sample::Sample;
 use crate::script::{Cast, Script};
 use crate::times::Times;
+use crate::timesheet::Timesheet;
 use crate::traders::Traders;
 
 /// Each host takes a namespace, a pipe to its process, perhaps an inlet, and up to two clients' sockets.
@@ -77,6 +78,8 @@ pub struct Setup {
     pub recording: Option<Recording>,
     /// Only one honest node in so many is timed.
     pub sample: usize,
+    /// Where the first machine writes how the run spent its time. All machines must give one, or none.
+    pub timesheet: Option<PathBuf>,
     /// Which of its twin runs this is.
     pub run: u8,
 }
@@ -96,6 +99,7 @@ impl Setup {
             link_mbit_s: None,
             recording: None,
             sample: 1,
+            timesheet: None,
             run: 0,
         }
     }
@@ -111,6 +115,7 @@ pub struct Lab {
     pub(crate) hosted: Hosted,
     pub(crate) sample: Sample,
     pub(crate) run: u8,
+    pub(crate) timesheet: Option<Timesheet>,
     pub(crate) returned_to: Option<Underway>,
     /// It came back, and found its nodes' disks.
     pub(crate) kept_disks: bool,
@@ -223,7 +228,9 @@ impl Lab {
         let (hub, feeds) =
             Hub::start(&hub_namespace, (&cast.venue, &hosted), attachments, (&machines, clock), &cores)
                 .context("starting the hub")?;
+        let timesheet = cores.on_nodes(|| setup.timesheet.map(Timesheet::start).transpose())?;
         Ok(Self {
+            timesheet,
             listed: cast.venue.ids().map(|node| node.index() < cast.venue.founders).collect(),
             notary: None,
             cast,
@@ -473,8 +480,11 @@ impl Lab {
         command.stdout(Stdio::null()).stderr(log).env_remove("NOTIFY_SOCKET");
         let program = command.get_program().to_owned();
         let process = self.spawner.spawn(&self.members[&node].namespace, command);
-        self.member(node)
-            .adopt(process.with_context(|| format!("starting {} as node {node}", program.display()))?);
+        let process = process.with_context(|| format!("starting {} as node {node}", program.display()))?;
+        if let Some(timesheet) = &self.timesheet {
+            timesheet.follow(process.id());
+        }
+        self.member(node).adopt(process);
         Ok(())
     }
 

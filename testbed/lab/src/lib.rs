@@ -35,6 +35,7 @@ mod state;
 mod taps;
 mod timeline;
 mod times;
+mod timesheet;
 mod traders;
 mod warm_up;
 

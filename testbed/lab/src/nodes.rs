@@ -59,9 +59,29 @@ pub(crate) fn estimates(lab: &Lab, senders: usize) -> Vec<(NodeId, NodeId, Optio
     honest(lab, senders).flat_map(of).collect()
 }
 
+pub(crate) fn status(lab: &Lab, node: NodeId) -> Option<Status> {
+    get(lab, node, "/status")
+}
+
 /// All but 3% of its peers, since some colluders give addresses at which nobody answers.
-pub(crate) fn has_met_most(lab: &Lab, node: NodeId) -> bool {
-    get(lab, node, "/status").is_some_and(|it: Status| (it.peers_up + 1) * 100 >= it.members * 97)
+pub(crate) fn has_met_most(status: &Status) -> bool {
+    (status.peers_up + 1) * 100 >= status.members * 97
+}
+
+/// What a node says of its progress, in one line.
+pub(crate) fn progress(status: &Status) -> String {
+    let Status { members, peers_up, peers_estimated, tape, .. } = status;
+    let refusal = status.health.refusal.map(|it| format!("It refuses orders: {it}."));
+    let reasons =
+        Vec::from_iter(refusal.iter().chain(&status.degraded_because).chain(&tape.stopped_because).cloned());
+    format!(
+        "Of {members} members, {peers_up} are up and {peers_estimated} estimated. It has {} blocks, and the last is {} ms old. \
+         Its kernel dropped {} datagrams. {}",
+        tape.next,
+        tape.lag_ms,
+        status.totals.sockets.datagrams_dropped_by_kernel,
+        reasons.join(" ")
+    )
 }
 
 /// Whether `node` has posts, takes orders, and has found each peer its post. With few it may be degraded
@@ -72,8 +92,8 @@ pub(crate) fn has_settled_fleet(lab: &Lab, node: NodeId) -> Option<bool> {
 }
 
 /// Whether it takes orders, and would not become fair by waiting.
-pub(crate) fn serves_peers_late(lab: &Lab, node: NodeId) -> bool {
-    get(lab, node, "/status").is_some_and(|it: Status| it.health.refusal.is_none() && it.serves_peers_late)
+pub(crate) fn serves_peers_late(status: &Status) -> bool {
+    status.health.refusal.is_none() && status.serves_peers_late
 }
 
 /// Where the longest tape ends, if its node says that the signers must restart it.

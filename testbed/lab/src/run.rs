@@ -25,6 +25,7 @@ use crate::state::State;
 use crate::taps::{Readings, Taps};
 use crate::timeline::Timeline;
 use crate::times::Times;
+use crate::timesheet::Stage;
 use crate::traders::{Book, Scribe, Traders};
 use crate::warm_up::{Started, await_convergence, await_ready};
 
@@ -90,7 +91,8 @@ pub fn run_with_twins(
         if setup.machines.returned_to().is_none_or(|underway| underway.run <= number) {
             progress(Progress::Starting(variant));
             let script = Script { variant, ..setup.script.clone() };
-            let run = Run::start(entered, Setup { script, run: number, ..setup.clone() });
+            let timesheet = setup.timesheet.clone().filter(|_| variant == Variant::Attacked);
+            let run = Run::start(entered, Setup { script, timesheet, run: number, ..setup.clone() });
             let finished = run.and_then(|run| run.finish(patience, progress));
             findings = finished.inspect_err(|why| setup.machines.give_up(why))?;
         }
@@ -154,6 +156,7 @@ impl Run {
             Ok((Taps::start(cast, hosted, cores, feeds, &orders, &readings)?, traders))
         })?;
 
+        lab.begin_stage(lab.returned_to.is_none().then_some(Stage::Start));
         lab.start_founders()?;
         let publishers: BTreeSet<_> = orders.iter().map(|order| order.publisher).collect();
         for node in lab.hosted.nodes() {
@@ -189,6 +192,10 @@ impl Run {
             await_convergence(&mut lab, patience)?;
             state.iter().try_for_each(|state| state.take(&lab))?;
             first_block = if reads_tape { nodes::next_block(&lab) } else { 0 };
+            lab.begin_stage(None);
+            lab.write_timesheet()?;
+            lab.machines.agree((), |_| ())?;
+            lab.begin_stage(Some(Stage::Flow));
             let lead_ns = LEAD_NS[usize::from(lab.machines.count() > 1)];
             start_ns.store(lab.machines.agree((), |_| lab.clock().now_ns() + lead_ns)?, Ordering::Relaxed);
         }
@@ -215,10 +222,13 @@ impl Run {
         let own_cpu = own_cpu_time().saturating_sub(own_before);
         let (load, clock) =
             (Ticks::now(&lab.cores.nodes).since(ticks_before), lab.machines.take_clock_error());
+        lab.begin_stage(None);
+        lab.write_timesheet()?;
         await_deliveries(&mut lab, &traders.book, reads_tape)?;
         let (costs, book) = (Costs::so_far(&lab).since(&costs_before), traders.stop());
         let reading = follower.map_or_else(unread, Follower::stop);
-        let finality = reads_tape.then(|| Finality::read(&lab, reading)).transpose()?;
+        let finality = reads_tape.then(|| Finality::read(&mut lab, reading)).transpose()?;
+        lab.write_timesheet()?;
         Ok(Ending {
             lab,
             book,

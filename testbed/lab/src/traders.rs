@@ -52,6 +52,8 @@ pub type Scribe = fn(NodeId, u64, Shown, &mut Vec<u8>);
 #[derive(Default)]
 pub(crate) struct SubscriberView {
     health: Mutex<Option<Health>>,
+    /// When the node first answered, took orders, and said that it was fair.
+    pub firsts_ns: [OnceLock<u64>; 3],
     pub publisher: OnceLock<Publisher>,
     pub handed: AtomicU64,
     pub duplicate: AtomicU64,
@@ -63,6 +65,15 @@ pub(crate) struct SubscriberView {
 impl SubscriberView {
     pub fn health(&self) -> Option<Health> {
         *locked(&self.health)
+    }
+
+    fn set_health(&self, health: Option<Health>, now_ns: u64) {
+        *locked(&self.health) = health;
+        let Some(health) = health else { return };
+        let has_passed = [true, health.refusal.is_none(), health.fairness == Fairness::Fair];
+        for (first_ns, _) in self.firsts_ns.iter().zip(has_passed).filter(|it| it.1) {
+            first_ns.get_or_init(|| now_ns);
+        }
     }
 
     pub fn is_ready(&self) -> bool {
@@ -156,7 +167,7 @@ impl Traders {
             while let Ok(event) = subscriber.next().await {
                 match &event {
                     Event::Order(order) => book.take(node, order),
-                    Event::Health(health) => *locked(&desk.health) = Some(*health),
+                    Event::Health(health) => desk.set_health(Some(*health), book.clock.now_ns()),
                     Event::Disconnected { .. } => *locked(&desk.health) = None,
                     _ => {}
                 }
@@ -174,7 +185,7 @@ impl Traders {
             let mut health = desk.publisher.get_or_init(|| publisher).health();
             health.mark_changed();
             while health.changed().await.is_ok() {
-                *locked(&desk.health) = *health.borrow_and_update();
+                desk.set_health(*health.borrow_and_update(), book.clock.now_ns());
             }
         });
     }

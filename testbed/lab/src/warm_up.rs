@@ -1,5 +1,6 @@
 //! Waiting until a venue can be measured. Every machine makes the same calls.
 
+use std::collections::BTreeSet;
 use std::io::Write;
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::lab::Lab;
 use crate::nodes;
 use crate::run::{Patience, Progress, TICK};
+use crate::timesheet::{Milestone, Stage};
 use crate::traders::Book;
 
 /// Convergence is judged as in the simulator: by the mean of some senders' estimates.
@@ -18,8 +20,9 @@ const QUIET_RISE_US: f64 = 2.0;
 const QUIET_LEG_US: u64 = 10;
 const WATCH_EVERY: Duration = Duration::from_millis(500);
 
-/// Nodes are asked whom they have met at every so many roll calls.
+/// Nodes that are not ready are asked for their status at every so many roll calls.
 const ROLLS_PER_ASKING: usize = 5;
+const TIMESHEET_EVERY_NS: u64 = 10_000_000_000;
 
 /// How a venue's start went. Only the first machine's times matter.
 #[derive(Clone, Copy, Default)]
@@ -37,6 +40,8 @@ pub(crate) struct Started {
 struct Roll {
     honest: usize,
     strangers: usize,
+    /// Honest founders that have never taken orders.
+    refusing: usize,
     /// Honest founders that do not take orders or are not fair.
     unready: usize,
     /// Founders that do not answer.
@@ -53,24 +58,35 @@ pub(crate) fn await_ready(
 ) -> anyhow::Result<Started> {
     let is_honest_founder = |node: &NodeId| lab.listed[node.index()] && !lab.venue().colludes[node.index()];
     let honest: Vec<_> = lab.hosted.nodes().filter(is_honest_founder).collect();
-    let (mut strangers, mut greeted, mut rolls) = (honest.clone(), None, 0..);
+    let mut asked = Asked { strangers: honest.iter().copied().collect(), serving_late: BTreeSet::new() };
+    let (mut greeted, mut rolls, mut written_ns) = (None, 0.., 0);
     loop {
         lab.check()?;
         if lab.peer.is_none() && rolls.next().is_some_and(|roll| roll % ROLLS_PER_ASKING == 0) {
-            strangers.retain(|&node| !nodes::has_met_most(lab, node));
+            asked.ask_again(lab, book, &honest);
         }
-        let roll = Roll { strangers: strangers.len(), ..call_roll(lab, book, &honest, patience.start_limit) };
-        let roll = lab.machines.agree(roll, |rolls| {
-            rolls.into_iter().fold(Roll::default(), |all, one| Roll {
+        note_firsts(lab, book, &honest);
+        let roll = call_roll(lab, book, (&honest, &asked), patience.start_limit);
+        let (roll, now_ns) = lab.machines.agree(roll, |rolls| {
+            let all = rolls.into_iter().fold(Roll::default(), |all, one| Roll {
                 honest: all.honest + one.honest,
                 strangers: all.strangers + one.strangers,
+                refusing: all.refusing + one.refusing,
                 unready: all.unready + one.unready,
                 silent: all.silent + one.silent,
                 complaint: all.complaint.or(one.complaint),
-            })
+            });
+            (all, lab.clock().now_ns())
         })?;
+        if roll.refusing * 10 <= roll.honest {
+            lab.begin_stage(Some(Stage::RestOfStart));
+        }
+        if roll.complaint.is_some() || now_ns > written_ns + TIMESHEET_EVERY_NS {
+            lab.write_timesheet()?;
+            written_ns = now_ns;
+        }
         progress(Progress::Joining { ready: roll.honest - roll.unready, of: roll.honest });
-        let now = Duration::from_nanos(lab.clock().now_ns());
+        let now = Duration::from_nanos(now_ns);
         greeted = greeted.or((roll.strangers == 0).then_some(now));
         let started = Started { greeted, ready: now, unready: roll.unready, was_warm: false };
         if let Some((complaint, log)) = roll.complaint {
@@ -85,19 +101,63 @@ pub(crate) fn await_ready(
             return Ok(started);
         }
         if roll.unready + roll.silent == 0 {
+            if lab.peer.is_none() {
+                asked.ask_again(lab, book, &honest);
+            }
+            note_firsts(lab, book, &honest);
             return Ok(started);
         }
         std::thread::sleep(TICK);
     }
 }
 
-fn call_roll(lab: &Lab, book: &Book, honest: &[NodeId], limit: Duration) -> Roll {
+/// What the honest founders' statuses have shown.
+struct Asked {
+    strangers: BTreeSet<NodeId>,
+    serving_late: BTreeSet<NodeId>,
+}
+
+impl Asked {
+    fn ask_again(&mut self, lab: &mut Lab, book: &Book, honest: &[NodeId]) {
+        self.serving_late.clear();
+        for &node in honest {
+            let desk = &book.desks[node.index()];
+            if desk.health().is_none() || desk.is_ready() && !self.strangers.contains(&node) {
+                continue;
+            }
+            let Some(status) = nodes::status(lab, node) else { continue };
+            let has_met = nodes::has_met_most(&status) && self.strangers.remove(&node);
+            self.serving_late.extend(nodes::serves_peers_late(&status).then_some(node));
+            let (met_ns, reason) = (has_met.then(|| lab.clock().now_ns()), nodes::progress(&status));
+            if let Some(timesheet) = &mut lab.timesheet {
+                timesheet.note(Milestone::HasMetPeers, node, met_ns, Some(&reason));
+                for (milestone, first_ns) in FIRSTS.into_iter().zip(&desk.firsts_ns) {
+                    timesheet.note(milestone, node, first_ns.get().copied(), Some(&reason));
+                }
+            }
+        }
+    }
+}
+
+const FIRSTS: [Milestone; 3] = [Milestone::Answers, Milestone::TakesOrders, Milestone::SaysFair];
+
+fn note_firsts(lab: &mut Lab, book: &Book, honest: &[NodeId]) {
+    let Some(timesheet) = &mut lab.timesheet else { return };
+    for &node in honest {
+        timesheet.note(Milestone::HasMetPeers, node, None, None);
+        for (milestone, first_ns) in FIRSTS.into_iter().zip(&book.desks[node.index()].firsts_ns) {
+            timesheet.note(milestone, node, first_ns.get().copied(), None);
+        }
+    }
+}
+
+fn call_roll(lab: &Lab, book: &Book, (honest, asked): (&[NodeId], &Asked), limit: Duration) -> Roll {
     let founders = lab.hosted.nodes().filter(|node| lab.listed[node.index()]);
     let is_ready = |node: NodeId| {
         let desk = &book.desks[node.index()];
         let takes_orders = || desk.health().is_some_and(|health| health.refusal.is_none());
         nodes::has_settled_fleet(lab, node)
-            .unwrap_or_else(|| desk.is_ready() || (takes_orders() && nodes::serves_peers_late(lab, node)))
+            .unwrap_or_else(|| desk.is_ready() || (takes_orders() && asked.serving_late.contains(&node)))
     };
     let unready: Vec<_> = honest.iter().copied().filter(|&node| !is_ready(node)).collect();
     let silent: Vec<_> = founders.filter(|node| book.desks[node.index()].health().is_none()).collect();
@@ -111,7 +171,15 @@ fn call_roll(lab: &Lab, book: &Book, honest: &[NodeId], limit: Duration) -> Roll
         };
         (format!("Node {node} {state}."), lab.log_tail(node))
     });
-    Roll { honest: honest.len(), strangers: 0, unready: unready.len(), silent: silent.len(), complaint }
+    let refusing = honest.iter().filter(|node| book.desks[node.index()].firsts_ns[1].get().is_none()).count();
+    Roll {
+        honest: honest.len(),
+        strangers: asked.strangers.len(),
+        refusing,
+        unready: unready.len(),
+        silent: silent.len(),
+        complaint,
+    }
 }
 
 pub(crate) fn await_convergence(lab: &mut Lab, patience: Patience) -> anyhow::Result<()> {

@@ -124,6 +124,7 @@ impl Args {
             daemon_cores,
             link_mbit_s,
             sample: sample.into(),
+            timesheet: Some(out.join("time.md")),
             recording: check.map(|count| Recording { scribe: lab_run::scribe, subscribers: count.into() }),
             ..Setup::new(Script::single(options))
         };

@@ -83,6 +83,8 @@ pub(super) struct Exchange {
     /// The tally leaves out the start.
     pub is_measuring: bool,
     pub tally: Bundles,
+    /// Since the hub started.
+    pub bytes_sent: u64,
 }
 
 impl Exchange {
@@ -104,6 +106,7 @@ impl Exchange {
             datagram: Vec::new(),
             is_measuring: false,
             tally: Bundles::default(),
+            bytes_sent: 0,
         }))
     }
 
@@ -171,6 +174,7 @@ impl Exchange {
         (lane.sent, lane.send_by_ns) = (lane.sent + 1, None);
         // The other hub counts what does not come.
         let _ = self.socket.send_to(&self.datagram, self.addresses[machine]);
+        self.bytes_sent += self.datagram.len() as u64;
         self.tally.bytes_out += if self.is_measuring { self.datagram.len() as u64 } else { 0 };
     }
 

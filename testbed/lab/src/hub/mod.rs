@@ -58,6 +58,8 @@ struct Shared {
     are_timed: Vec<bool>,
     stopping: AtomicBool,
     measuring_ns: [AtomicU64; 2],
+    /// As of the router's last look at the wall clock.
+    sent: parking_lot::Mutex<Sent>,
 }
 
 impl Shared {
@@ -91,6 +93,24 @@ pub(crate) struct Traffic {
     /// Datagrams that were delivered, but that the taps were too far behind to be shown.
     pub unobserved: u64,
     pub bundles: Bundles,
+}
+
+/// What a machine's hosts have sent, and what its hub has sent to the others.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Sent {
+    pub packets: u64,
+    pub bytes: u64,
+    pub bytes_to_machines: u64,
+}
+
+impl Sent {
+    pub fn since(self, before: Self) -> Self {
+        Self {
+            packets: self.packets - before.packets,
+            bytes: self.bytes - before.bytes,
+            bytes_to_machines: self.bytes_to_machines - before.bytes_to_machines,
+        }
+    }
 }
 
 /// What the hub saw.
@@ -132,6 +152,7 @@ impl Hub {
             are_timed,
             stopping: false.into(),
             measuring_ns: Default::default(),
+            sent: Default::default(),
         };
         let shared = Arc::new(shared);
         let (changes, changes_out) = sync_channel(QUEUE_CHANGES);
@@ -176,6 +197,10 @@ impl Hub {
         let [from_ns, until_ns] = &self.shared.measuring_ns;
         from_ns.store(span_ns.start, Ordering::Relaxed);
         until_ns.store(span_ns.end, Ordering::Relaxed);
+    }
+
+    pub fn sent(&self) -> Sent {
+        *self.shared.sent.lock()
     }
 
     pub fn stop(mut self) -> Record {

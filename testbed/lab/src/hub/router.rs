@@ -22,7 +22,7 @@ use super::agenda::Agenda;
 use super::capture::Datagram;
 use super::exchange::{Errand, Exchange};
 use super::round::Counter;
-use super::{LONGEST_SLEEP_NS, Record, Shared, courier};
+use super::{LONGEST_SLEEP_NS, Record, Sent, Shared, courier};
 
 const FRAMES_PER_TURN: usize = 32;
 const CLOCK_CHECK_NS: u64 = 100_000_000;
@@ -75,6 +75,7 @@ pub(super) struct Router {
     /// When this turn of the loop began.
     now_ns: u64,
     record: Record,
+    sent: Sent,
 }
 
 impl Router {
@@ -99,8 +100,18 @@ impl Router {
         let record =
             Record { probes_by_node: vec![ProbeCounter::default(); ports.len()], ..Record::default() };
         let (network, routers, agenda) = (venue.network.clone(), Vec::new(), Agenda::new());
-        let mut router =
-            Self { shared, network, ports, routers, rounds, agenda, exchange, now_ns: 0, record };
+        let mut router = Self {
+            shared,
+            network,
+            ports,
+            routers,
+            rounds,
+            agenda,
+            exchange,
+            now_ns: 0,
+            record,
+            sent: Sent::default(),
+        };
         router.fit_to_network();
         router
     }
@@ -138,6 +149,8 @@ impl Router {
             }
             if now_ns > checked_ns + CLOCK_CHECK_NS {
                 (wall_offset_ns, checked_ns) = (wall_minus_monotonic_ns(), now_ns);
+                self.sent.bytes_to_machines = self.exchange.as_ref().map_or(0, |it| it.bytes_sent);
+                *self.shared.sent.lock() = self.sent;
             }
             let is_idle = frames == 0 && !had_bundle;
             if is_idle && self.shared.spin {
@@ -212,6 +225,8 @@ impl Router {
     }
 
     fn take_in(&mut self, from: NodeId, sent_ns: u64, packet: &[u8]) {
+        self.sent.packets += 1;
+        self.sent.bytes += packet.len() as u64;
         if self.shared.is_measuring(sent_ns) {
             self.record.traffic.lag.add(self.now_ns.saturating_sub(sent_ns));
             self.record.traffic.bytes += packet.len() as u64;
