@@ -1,6 +1,6 @@
-# 140.2: a kill just after retention looks like damage (open, no test in CI)
+# 140.2: a kill just after retention looks like damage
 
-A model found it while it traced [140.1](140.1-retry-is-published-again-after-a-kill.md). By reading, release 475c4788 has it too.
+A model found it while it traced [140.1](140.1-retry-is-published-again-after-a-kill.md). It is fixed. By reading, release 475c4788 has it too.
 
 **How it shows.** A node that was only killed warns at its start that part of its log is damaged or missing, and then of bad checksums. It asks its peers for that part, which retention had already given up.
 
@@ -8,5 +8,6 @@ A model found it while it traced [140.1](140.1-retry-is-published-again-after-a-
 
 A throwaway test of the store showed it: a log opened whole after a round of retention, and as damaged once the `ages` from before that round was put back. In the run of 140.1, all three positions lay within one segment's length of each other.
 
-## State
-It is open. `Job::retire` could save the new start before it removes any segment, provided that no later save carries an older start.
+**Fix.** A round of retention writes the new start to `ages`, and syncs it, before it removes a segment. The next round looks at the log's start only after it has seen that one end, so it cannot save an older one. A kill between the two steps leaves a note that is ahead of the first segment, which a start ignores.
+
+**Test.** `retention_notes_its_new_start_before_it_removes_a_segment` in `crates/store/src/tests/retention.rs` fails without the fix.

@@ -211,10 +211,10 @@ impl Directory {
         fs::read(self.path.join(AGES))
     }
 
-    /// In place, which needs no room, and with no sync: the file only saves time.
-    pub fn write_ages(&self, bytes: &[u8]) -> io::Result<()> {
+    /// In place, which needs no room. Returns the file, which has not been synced.
+    pub fn write_ages(&self, bytes: &[u8]) -> io::Result<File> {
         let file = OpenOptions::new().write(true).create(true).truncate(false).open(self.path.join(AGES))?;
-        file.write_all_at(bytes, 0)
+        file.write_all_at(bytes, 0).map(|()| file)
     }
 
     pub fn remove_ages(&self) -> io::Result<()> {
