@@ -23,7 +23,7 @@ pub struct Usage {
     pub bytes_per_s: f64,
     /// Its part of all the orders.
     pub part: f64,
-    /// Its members' shares together. Under load, the busiest firms are held to rates in proportion to these.
+    /// Under load, the busiest firms are held to rates in proportion to these.
     pub share: u32,
 }
 
@@ -57,9 +57,7 @@ impl Meter {
         let all_orders = firms.values().map(|it| it[0]).sum::<u64>().max(1) as f64;
         let mut firms = Vec::from_iter(firms);
         firms.sort_unstable_by_key(|&(firm, [.., bytes])| (Reverse(bytes), firm));
-        let joined = roster.firms().joined(roster.number());
         let usage = |(firm, counts): (NodeId, [u64; 3])| {
-            let members = joined.iter().filter(|it| it.0 == firm).map(|it| it.1).chain([firm]);
             let [orders_per_s, batches_per_s, bytes_per_s] = counts.map(|it| it as f64 / seconds);
             Usage {
                 firm,
@@ -68,10 +66,7 @@ impl Meter {
                 batches_per_s,
                 bytes_per_s,
                 part: counts[0] as f64 / all_orders,
-                share: members
-                    .filter(|&id| roster.member(id).is_some())
-                    .map(|id| u32::from(roster.share(id)))
-                    .sum(),
+                share: roster.share(firm).into(),
             }
         };
         Some(firms.into_iter().take(MOST_NAMED).map(usage).collect())

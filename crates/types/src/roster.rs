@@ -144,7 +144,7 @@ pub struct Roster {
     names_clerks: bool,
     committees: Vec<Committee>,
     firms: Firms,
-    /// By id, as far as the last member whose share is not 1.
+    /// By firm, as far as the last whose share has been set.
     shares: Vec<u16>,
     /// Each roster that has lengthened the auctions, with their new step in ms.
     longer_auctions: Vec<(u32, u16)>,
@@ -273,19 +273,20 @@ impl Roster {
         Self { firms, ..self }
     }
 
-    /// A later share of a member's replaces an earlier one.
+    /// A firm has the share that was last set for any of its nodes. Give the roster its number and its firms first.
     #[must_use]
     pub fn with_shares(mut self, shares: &[(NodeId, u16)]) -> Self {
         for &(id, share) in shares {
+            let id = self.firms.of(id, self.number());
             self.shares.resize(self.shares.len().max(id.index() + 1), 1);
             self.shares[id.index()] = share;
         }
         self
     }
 
-    /// Under load, the busiest members are held to rates in proportion to their shares.
+    /// That of the member's firm. Under load, the busiest firms are held to rates in proportion to their shares.
     pub fn share(&self, id: NodeId) -> u16 {
-        self.shares.get(id.index()).copied().unwrap_or(1)
+        self.shares.get(self.firms.of(id, self.number()).index()).copied().unwrap_or(1)
     }
 
     pub fn firms(&self) -> &Firms {

@@ -102,7 +102,7 @@ pub enum Edit {
         #[arg(required = true)]
         members: Vec<String>,
     },
-    /// Set a member's share, which is 1 at first. Under load, the busiest are held to rates in proportion to theirs
+    /// Set the share of a member's firm, which is 1 at first. Under load, the busiest firms are held to rates in proportion to theirs
     Share {
         /// A name or an id
         member: String,

@@ -25,7 +25,7 @@ pub fn everything(venue: &Venue) -> String {
         settings.push(format!("firm {}: {}", firm[0].0, names.join(", ")));
     }
     for Member { id, name, .. } in roster.members().filter(|it| roster.share(it.id) != 1) {
-        settings.push(format!("share of {name:?}: {}", roster.share(*id)));
+        settings.push(format!("share of the firm of {name:?}: {}", roster.share(*id)));
     }
     if !roster.lenders().is_empty() {
         let names = roster.lenders().iter().filter_map(|&id| Some(format!("{:?}", roster.member(id)?.name)));

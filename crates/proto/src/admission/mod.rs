@@ -16,6 +16,7 @@ pub(crate) mod fair_queue;
 pub(crate) mod intake;
 pub(crate) mod pace;
 pub(crate) mod ration;
+pub(crate) mod shares;
 pub(crate) mod tape_room;
 
 use std::time::Duration;

@@ -1,14 +1,15 @@
 //! What this node, as an assessor, can take from each publisher.
 //!
 //! While batches wait here, the flow that gets through is all that this host can take. The ration is the
-//! level at which the busiest publishers must be cut for the whole flow to fall a little below that. It is the
-//! same for each of a publisher's shares, wherever batches wait alike, and those who send less give up nothing.
+//! level at which the busiest firms must be cut for the whole flow to fall a little below that. It is the
+//! same for each of a firm's [`Shares`], wherever batches wait alike, and those who send less give up nothing.
 
 use std::time::Duration;
 
 use evencast_types::{Instant, NodeId, Roster};
 
 use super::cost;
+use super::shares::Shares;
 use super::tape_room::TapeRoom;
 pub use crate::wire::Ration;
 
@@ -73,29 +74,13 @@ pub(crate) struct Rationer {
     strain: f32,
     /// The last time that the host was overloaded.
     strained: Instant,
-    /// By publisher, as the roster has them. One that is left out has 1.
-    shares: Vec<u16>,
-    /// The flows, the lowest for its share first. Empty while nothing is rationed.
-    ranked: Vec<Ranked>,
-}
-
-#[derive(Clone, Copy)]
-struct Ranked {
-    /// Its rate for each of its shares.
-    rate: f32,
-    share: f32,
-    /// The sums of the whole rates, and of the shares, of the flows before it.
-    before: (f32, f32),
+    shares: Shares,
+    is_rationing: bool,
 }
 
 impl Rationer {
     pub fn follow_roster(&mut self, roster: &Roster) {
-        let last = roster.ids().iter().rfind(|&&id| roster.share(id) != 1);
-        self.shares = last.into_iter().flat_map(|it| 0..=it.0).map(|id| roster.share(NodeId(id))).collect();
-    }
-
-    fn share(&self, publisher: usize) -> f32 {
-        self.shares.get(publisher).map_or(1.0, |&it| it.into())
+        self.shares.follow_roster(roster);
     }
 
     /// Call it for each well-signed timed batch.
@@ -125,8 +110,7 @@ impl Rationer {
         if let Some(wait) = sum.checked_div(count) {
             self.handle_wait(now, wait);
         }
-        if now >= self.ticked + TICK || (self.strained == now && self.ranked.is_empty() && self.ticked < now)
-        {
+        if now >= self.ticked + TICK || (self.strained == now && !self.is_rationing && self.ticked < now) {
             self.tick(now);
         }
     }
@@ -144,7 +128,7 @@ impl Rationer {
         if self.strain == 1.0 {
             self.strained = now;
         }
-        if was_calm && self.strain > 0.0 && self.ranked.is_empty() {
+        if was_calm && self.strain > 0.0 && !self.is_rationing {
             // The flow before an overload says little of what this host can take, or of who is busiest.
             self.tick(now);
             self.fade(KEPT_AT_ONSET);
@@ -157,23 +141,11 @@ impl Rationer {
         let recent_us = self.recent_rate * RECENT.as_secs_f32() + std::mem::take(&mut self.fresh_us);
         self.recent_rate = recent_us / (RECENT + passed).as_secs_f32();
         self.tape.handle_flow(now, || self.flows.iter().map(|flow| flow.work_us).sum::<f32>() / self.span);
-        self.ranked.clear();
-        if self.strained > Instant::ZERO && now < self.strained + LIFTED_AFTER {
-            for (publisher, flow) in self.flows.iter().enumerate() {
-                let share = self.share(publisher);
-                self.ranked.push(Ranked {
-                    rate: flow.work_us / self.span / share,
-                    share,
-                    before: (0.0, 0.0),
-                });
-            }
-            self.ranked.sort_unstable_by(|a, b| a.rate.total_cmp(&b.rate));
-            let mut sums = (0.0, 0.0);
-            for it in &mut self.ranked {
-                (it.before, sums) = (sums, (sums.0 + it.rate * it.share, sums.1 + it.share));
-            }
+        self.is_rationing = self.strained > Instant::ZERO && now < self.strained + LIFTED_AFTER;
+        if self.is_rationing {
+            self.shares.rank(self.flows.len(), |publisher| self.flows[publisher].work_us / self.span);
             if self.strained + passed >= now {
-                self.strained_rate = sums.0;
+                self.strained_rate = self.shares.flows().total;
             }
         }
         self.fade(1.0 - passed.div_duration_f32(FLOW_MEMORY));
@@ -189,23 +161,19 @@ impl Rationer {
 
     /// The wait by which rations are now cut, or zero if there are none.
     pub fn pressure(&self) -> Duration {
-        if self.ranked.is_empty() { Duration::ZERO } else { self.usual_wait.max(TARGET_WAIT / 2) }
+        if self.is_rationing { self.usual_wait.max(TARGET_WAIT / 2) } else { Duration::ZERO }
     }
 
     pub fn ration(&self, publisher: NodeId) -> Ration {
-        let Some(&Ranked { rate: busiest, share, before }) = self.ranked.last() else {
-            return Ration::UNLIMITED;
-        };
-        let (shares, own_share) = (before.1 + share, self.share(publisher.index()));
-        let (total, least) = (busiest * share + before.0, FEWEST_BATCHES * micros(cost::of_batch(0)));
-        if total < least / 2.0 {
+        let (firms, least) = (self.shares.flows(), FEWEST_BATCHES * micros(cost::of_batch(0)));
+        let (total, busiest, part) =
+            (firms.total, firms.busiest(), |level| self.shares.part(publisher, level));
+        if !self.is_rationing || total < least / 2.0 {
             return Ration::UNLIMITED;
         }
         if self.strain == 0.0 && self.recent_rate < LEAST_PART * self.strained_rate {
-            return Ration(
-                (busiest * own_share * SAFE_PART * self.strained_rate / self.recent_rate.max(least))
-                    .max(least) as u32,
-            );
+            let level = busiest * SAFE_PART * self.strained_rate / self.recent_rate.max(least);
+            return Ration(part(level).max(least) as u32);
         }
         let wait_us = self.flows.get(publisher.index()).map_or(0, |flow| flow.wait_us);
         let doublings = (wait_us as f32 / micros(TARGET_WAIT)).log2();
@@ -213,16 +181,9 @@ impl Rationer {
         let growth = (self.ticked - self.strained).div_duration_f32(DOUBLES_IN);
         let through = total + self.repaired_us / self.span;
         let wanted = (through * (1.0 - cut + growth).max(LEAST_PART)).max(least);
-        if wanted >= total {
-            return Ration((busiest * wanted / total * own_share) as u32);
-        }
-        // The flows from this place on are cut to one level.
-        let mut levels =
-            self.ranked.iter().map(|it| (it.rate, (wanted - it.before.0) / (shares - it.before.1)));
-        let level = levels.find(|(rate, level)| level <= rate).map_or(busiest, |(_, level)| level);
         // While some send far more than their part, and perhaps heed no ration, the others keep a few even ones.
-        let even = total / shares;
-        Ration((level.max((3.0 * even).min(busiest - 2.0 * even)) * own_share) as u32)
+        let even = total / firms.shares;
+        Ration(part(firms.level(wanted).max((3.0 * even).min(busiest - 2.0 * even))) as u32)
     }
 }
 
@@ -343,7 +304,8 @@ mod tests {
     #[test]
     fn publishers_that_must_give_way_are_cut_in_proportion_to_their_shares() {
         let rations = |share| {
-            let mut rationer = Rationer { shares: vec![1, 1, share], ..Rationer::default() };
+            let mut rationer = Rationer::default();
+            rationer.shares.set_firms([(share, &[NodeId(2)][..])]);
             play(&mut rationer, 1000..3000, 120);
             [1, 2].map(|it| rationer.ration(NodeId(it)).0 / BATCH_US)
         };
