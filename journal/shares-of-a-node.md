@@ -23,14 +23,23 @@ A cap for each token would need a number from the operator. So the node keeps up
 
 ## Orders
 
-The core holds the node to the venue's rate with one bucket of 250 ms. The server mirrors that bucket. Any token may draw on the first 190 ms, and the next 50 only a token that is within an equal part of the rate. So a lone flood still gets the whole rate. In the unit test a flood at ten times the rate costs a token within its part none of 30,000 orders.
+The core refuses orders for about eight causes, such as its rate, its ration, its disk and the tape's lag, and it knows no tokens.
 
-That covers the refusal `over_rate`. A node that is `overloaded` below the venue's rate, as by its disk, still refuses every token alike, unless the flooding token has a `--rate`.
+| Option | Result |
+|---|---|
+| The server mirrors the core's bucket, and keeps a part of it for each token | Built first, and last in 2479c4be. It covered `over_rate` alone, so a flood that made the node `overloaded` got every token refused (147.2) |
+| That bucket follows the rate that the core really takes | Not built. It learns that rate from refusals, and the first of those hit every token |
+| The core refuses a heavy token at half of each of its limits | Not built. It touches every limit, and costs a lone flood capacity |
+| **A lighter token's refused order waits, and heavier tokens are refused until it is in** | Chosen, and the mirror is deleted |
+
+The last needs no knowledge of the cause or of the capacity. It compares what the core has taken of each token, which halves each second, so floods get equal parts and a token that sends less loses nothing. A token's orders keep their sequence, and deadlines are checked at each attempt. An order waits for at most 2 s, since a node that takes nothing for so long is stuck whoever floods it. A lone token never waits.
 
 # What one firm may take of the venue
 
 The ration already cut the busiest publishers to one level, and took nothing from those below it. It now ranks each flow by its rate for each share, so the level is in proportion to the shares that the signers set. With every share at 1 it gives what it gave before.
 
-A share is a member's, and a firm has the sum of its members'. We did not pool them: an assessor judges only some publishers, so it cannot divide one allowance among a firm's nodes, and a firm that got one share for all its nodes would gain by hiding that it is one.
+At first a share was a member's, and a firm had the sum of its members'. We thought that an assessor could not divide one allowance among a firm's nodes, since it judges only some publishers. That was wrong: it reads every publisher's batches, and only *tells* some. So it now fills twice, first among the firms and then among each firm's nodes. Of a firm that is within its share, each node may send what the busiest would if all grew by one factor. So an idle node can take over from its sister at once.
+
+A firm that hides that it is one still gets a share for each node. Only the signers can know that, and they can name the firm or raise the others' shares.
 
 `evencast usage` counts on the API's thread, which reads the log's tail anyway, so it costs the live path nothing. Its figures go through the same embargo as the other totals.

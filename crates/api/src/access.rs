@@ -10,8 +10,6 @@ use evencast_types::WriterName;
 use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
 
-use crate::rates::Quota;
-
 const EVERY_SCOPE: &[Scope] = &[Scope::Metrics, Scope::Read, Scope::Publish, Scope::Attest];
 
 /// The daemon's credential, tokens and certificate. Its clones share them, so they can be replaced while a server runs.
@@ -33,9 +31,8 @@ impl Access {
 
     /// Says whether anything has changed. The server then closes each connection that is no longer allowed.
     pub fn admit_only(&self, credential: &str, tokens: &[Token]) -> bool {
-        let publishers = 1 + tokens.iter().filter(|it| it.may_publish()).count() as u32;
         let credential = all_powerful(TokenHash::of(credential));
-        let grant = |token: &Token| (token.sha256, Grant::new(token, tokens, publishers));
+        let grant = |token: &Token| (token.sha256, Grant::new(token, tokens));
         let grants = tokens.iter().chain([&credential]).map(grant).collect();
         let gate = Arc::new(Gate { grants, origins: self.gate.load().origins.clone() });
         self.gate.swap(Arc::clone(&gate)) != gate
@@ -81,17 +78,17 @@ struct Grant {
     sender: Sender,
     scopes: Vec<Scope>,
     writers: Vec<WriterPattern>,
-    quota: Quota,
+    orders_per_s: Option<u32>,
     most_streams: usize,
 }
 
 impl Grant {
-    fn new(token: &Token, all: &[Token], publishers: u32) -> Self {
+    fn new(token: &Token, all: &[Token]) -> Self {
         Self {
             sender: Sender(digest(token.name.as_bytes())),
             scopes: token.scopes.clone(),
             writers: token.writers_among(all),
-            quota: Quota { orders_per_s: token.orders_per_s, publishers },
+            orders_per_s: token.orders_per_s,
             most_streams: token.connections.unwrap_or(MAX_STREAMS),
         }
     }
@@ -140,7 +137,7 @@ impl Gate {
         Pass {
             shown,
             sender: grant.map(|it| it.sender),
-            quota: grant.map(|it| it.quota),
+            orders_per_s: grant.and_then(|it| it.orders_per_s),
             scopes: scopes.into(),
             writers: grant.map(|it| it.writers.clone()),
         }
@@ -162,7 +159,7 @@ pub(crate) struct Pass {
     shown: TokenHash,
     /// None if the node asks for no token.
     pub sender: Option<Sender>,
-    pub quota: Option<Quota>,
+    pub orders_per_s: Option<u32>,
     scopes: Vec<Scope>,
     writers: Option<Vec<WriterPattern>>,
 }

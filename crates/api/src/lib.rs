@@ -25,6 +25,7 @@ mod outcomes;
 mod pages;
 mod passages;
 mod pool;
+mod precedence;
 mod rates;
 mod room;
 mod roster_times;

@@ -16,6 +16,7 @@ use crate::acks::Watermarks;
 use crate::counters::Counters;
 use crate::mail::{Answer, Errand, Query, Question, SUBMISSIONS_PER_TURN, Submission};
 use crate::old_orders::Finding;
+use crate::precedence::Precedence;
 use crate::senders::Senders;
 use crate::shared::{FromCore, Shared, lock};
 use crate::tape::VenueClock;
@@ -35,7 +36,7 @@ pub struct Link {
     clock: VenueClock,
     /// The log's end when the writers were last woken.
     written_end: u64,
-    taken: Vec<Submission>,
+    precedence: Precedence,
     answers: Vec<Answer>,
     marks: Watermarks,
     numbering: Numbering,
@@ -74,7 +75,7 @@ impl Link {
         thread: JoinHandle<()>,
         writers: Writers,
     ) -> Self {
-        let (written_end, taken, answers, marks) = Default::default();
+        let (written_end, precedence, answers, marks) = Default::default();
         Self {
             shared,
             endpoints,
@@ -83,7 +84,7 @@ impl Link {
             log,
             clock,
             written_end,
-            taken,
+            precedence,
             answers,
             marks,
             numbering: Numbering { me, next: None },
@@ -145,32 +146,23 @@ impl Link {
         &mut self,
         mut submit: impl FnMut(OrderId, &[u8], Errand) -> Result<u64, Refusal>,
     ) -> bool {
-        if !self.shared.has_submissions.load(SeqCst) {
+        if !self.shared.has_submissions.load(SeqCst) && !self.precedence.is_waiting() {
             return false;
         }
         let has_more = {
             let waiting = &mut lock(&self.shared.to_core).submissions;
-            self.taken.extend(waiting.drain(..waiting.len().min(SUBMISSIONS_PER_TURN)));
+            self.precedence
+                .begin_turn(clock::mono(), waiting.drain(..waiting.len().min(SUBMISSIONS_PER_TURN)));
             self.shared.has_submissions.store(!waiting.is_empty(), SeqCst);
             !waiting.is_empty()
         };
-        for Submission {
-            connection,
-            sender,
-            id,
-            order,
-            terms,
-            expires,
-            finding,
-            has_said_retry,
-            was_refused,
-        } in self.taken.drain(..)
-        {
+        while let Some(submission) = self.precedence.next() {
+            let Submission { sender, id, terms, expires, finding, .. } = submission;
             let is_expired = terms.deadline.is_some_and(|deadline| deadline < (self.clock)().wall)
                 || expires.is_some_and(|moment| moment < clock::mono())
                 // A writer's order must take its turn all the same.
                 || terms.conditions.writer.is_none() && terms.conditions.expires.is_some_and(|time| time < (self.clock)().wall);
-            let mut outcome = if terms.follows && was_refused.load(Relaxed) {
+            let mut outcome = if terms.follows && submission.was_refused.load(Relaxed) {
                 Err(Refusal::OutOfTurn)
             } else {
                 let errand = Errand {
@@ -178,12 +170,14 @@ impl Link {
                     only_asks: is_expired || finding != Finding::Absent,
                     conditions: terms.conditions,
                 };
-                let outcome = order.and_then(|order| match submit(id, &order, errand) {
-                    // A library never makes an id twice, and it may only seem old to a clock that is wrong.
-                    Err(Refusal::OldId) if tells_its_age(id) => {
-                        submit(id, &order, Errand { is_retry: true, ..errand })
+                let outcome = submission.order.as_ref().map_err(|&it| it).and_then(|order| {
+                    match submit(id, order, errand) {
+                        // A library never makes an id twice, and it may only seem old to a clock that is wrong.
+                        Err(Refusal::OldId) if tells_its_age(id) => {
+                            submit(id, order, Errand { is_retry: true, ..errand })
+                        }
+                        outcome => outcome,
                     }
-                    outcome => outcome,
                 });
                 match (outcome, finding) {
                     // Another order may have taken the id after the core forgot this one's first attempt.
@@ -196,6 +190,11 @@ impl Link {
                     (Err(Refusal::Expired), Finding::Unsure) if !is_expired => Err(Refusal::OldId),
                     (outcome, _) => outcome,
                 }
+            };
+            let Some(Submission { connection, has_said_retry, was_refused, .. }) =
+                self.precedence.settle(submission, outcome)
+            else {
+                continue;
             };
             let is_new = outcome.is_ok_and(|sequence| self.numbering.is_new(sequence, &self.log));
             // A library's ids are random, and a writer's orders are never taken for retries.
@@ -222,10 +221,12 @@ impl Link {
             });
         }
         self.senders.save();
+        let is_waiting = self.precedence.is_waiting();
+        self.has_news |= self.shared.awaits_room.swap(is_waiting, SeqCst) != is_waiting;
         let answers = &mut lock(&self.shared.from_core).answers;
         answers.append(&mut self.answers);
         self.has_news |= answers.len() >= SUBMISSIONS_PER_TURN;
-        has_more
+        has_more || self.precedence.has_more()
     }
 
     pub fn answer_queries(&mut self, mut answer: impl FnMut(Query) -> String) {

@@ -21,6 +21,7 @@ use crate::mail::Question;
 use crate::old_orders::OldOrders;
 use crate::outcomes::Outcomes;
 use crate::pool::Pool;
+use crate::precedence::ASK_EVERY;
 use crate::rates::Rates;
 use crate::room;
 use crate::scans::Scans;
@@ -168,7 +169,8 @@ impl Server {
 
     fn wait(&mut self, events: &mut Events, is_busy: bool) {
         let until_tick = self.next_tick.saturating_duration_since(Instant::now());
-        let timeout = if is_busy { Duration::ZERO } else { until_tick };
+        let idle = if self.shared.awaits_room.load(SeqCst) { until_tick.min(ASK_EVERY) } else { until_tick };
+        let timeout = if is_busy { Duration::ZERO } else { idle };
         if let Err(error) = self.poll.poll(events, Some(timeout)) {
             assert_eq!(error.kind(), io::ErrorKind::Interrupted, "epoll failed: {error}");
         }
@@ -286,7 +288,7 @@ impl Server {
 
     fn tell_core(&mut self) {
         let (shared, Context { submissions, questions, .. }) = (&self.shared, &mut self.context);
-        if submissions.is_empty() && questions.is_empty() {
+        if submissions.is_empty() && questions.is_empty() && !shared.awaits_room.load(SeqCst) {
             return;
         }
         {

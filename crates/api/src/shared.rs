@@ -33,6 +33,8 @@ pub(crate) struct FromCore {
 pub(crate) struct Shared {
     pub to_core: Mutex<ToCore>,
     pub has_submissions: AtomicBool,
+    /// Some submissions wait for the core to have room, so the server wakes it now and then.
+    pub awaits_room: AtomicBool,
     pub has_questions: AtomicBool,
     pub from_core: Mutex<FromCore>,
     pub subscribers: ArcSwap<Vec<Arc<Mutex<Connection>>>>,
@@ -54,6 +56,7 @@ impl Shared {
         Self {
             to_core: Mutex::default(),
             has_submissions: AtomicBool::default(),
+            awaits_room: AtomicBool::default(),
             has_questions: AtomicBool::default(),
             from_core: Mutex::default(),
             subscribers: ArcSwap::default(),

@@ -7,7 +7,6 @@ use std::time::Instant;
 use bytes::{Buf, Bytes};
 use evencast_client::binary::PREAMBLE;
 use evencast_client::{CloseReason, Event, Meant, Message, Positions, Request, Terms, VERSION, is_a_writers};
-use evencast_proto::batch::order_bytes;
 use evencast_types::{MAX_ORDER_BYTES, OrderId, Refusal, Sequence};
 
 use super::{Connection, Input, NextOrder, Phase};
@@ -346,9 +345,8 @@ impl Connection {
             Err(Refusal::OldId)
         } else if self.acks.open_orders() >= MAX_OPEN_ORDERS {
             Err(Refusal::Overloaded)
-        } else if let Some(token) = self.pass.sender.zip(self.pass.quota)
-            && let (bytes, rules) = (order_bytes(&order, &terms.conditions), context.roster.load().rules())
-            && !context.rates.admit(context.now, token, bytes, rules)
+        } else if let Some((sender, rate)) = self.pass.sender.zip(self.pass.orders_per_s)
+            && !context.rates.admit(context.now, sender, rate)
         {
             Err(Refusal::OverRate)
         } else {

@@ -29,6 +29,8 @@ pub struct Core {
     pub refuses_only: Option<OrderId>,
     /// An id that the core knows with other bytes.
     pub taken_by_others: Option<OrderId>,
+    /// It takes an order only this often, and is overloaded in between.
+    pub pace: Option<(Duration, std::time::Instant)>,
     pub confirms: bool,
     pub is_stuck: bool,
     pub sequences: HashMap<OrderId, u64>,
@@ -97,6 +99,7 @@ impl Rig {
             refusal: None,
             refuses_only: None,
             taken_by_others: None,
+            pace: None,
             confirms: true,
             is_stuck: false,
             sequences,
@@ -171,6 +174,12 @@ async fn take_turns(core: Arc<Mutex<Core>>) {
             if errand.only_asks {
                 let known = core.sequences.get(&id).filter(|_| errand.is_retry && core.refusal.is_none());
                 return known.copied().ok_or(Refusal::Expired);
+            }
+            if let Some((gap, last)) = &mut core.pace {
+                if last.elapsed() < *gap {
+                    return Err(Refusal::Overloaded);
+                }
+                *last = std::time::Instant::now();
             }
             let next = core.sequences.len() as u64;
             let refusal = core.refusal.filter(|_| core.refuses_only.is_none_or(|only| only == id));

@@ -106,3 +106,31 @@ async fn a_token_over_its_rate_is_refused_and_no_other_is() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_flood_that_overloads_the_node_gets_no_other_token_refused() {
+    let none = TokenLimits::default;
+    let rig = rig(&[("flood", Scope::Publish, none()), ("maker", Scope::Publish, none())]);
+    let (mut flood, mut maker) =
+        (connect(&rig, "flood").await.unwrap(), connect(&rig, "maker").await.unwrap());
+    for id in 0..200 {
+        assert_eq!(refusal(&mut flood, id).await, None);
+    }
+    rig.core().pace = Some((std::time::Duration::from_millis(10), std::time::Instant::now()));
+    let mut refused = 0;
+    let flooding = async {
+        for id in 1000.. {
+            refused += usize::from(refusal(&mut flood, id).await == Some(Refusal::Overloaded));
+        }
+    };
+    let quoting = async {
+        for id in 200..220 {
+            assert_eq!(refusal(&mut maker, id).await, None);
+        }
+    };
+    tokio::select! {
+        () = flooding => {}
+        () = quoting => {}
+    }
+    assert!(refused > 0);
+}
