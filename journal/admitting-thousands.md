@@ -62,7 +62,17 @@ A signature binds a signer to one roster of its number, and the review of an adm
 
 An approval names the changes and the roster against which they were reviewed. It holds across later rosters that only remove members or revoke keys, unless it moves such a member, since the thief may have asked for that move. A signed admission is one that enough signers will sign on sight, so it delays a revocation by no more than one more signature each.
 
-`sign` insists on approvals once a proposal has an approval or a statement. An admission with neither can still be signed in one pass, as the released manual shows, and can then hold up a revocation as before.
+At first `sign` insisted on approvals only once a proposal had an approval or a statement, so that the released manual's single pass still worked. One signature on such an admission then held up a revocation for as long as the others took to review it (147.1). We found no safe way to keep one pass:
+
+| Option | Why not |
+|---|---|
+| A signer of the admission signs the revocation too, once enough others have signed only that | With 3 of 4, one signer who signs both then splits the venue, and two signatures on the admission still block it |
+| The signers finish the admission unreviewed, after signing a roster that undoes it | One rogue signer could use any emergency to get members and false facts into force for a while |
+| **`sign` approves any proposal that admits a member, until it has enough approvals** | Chosen. It costs a second pass, which needs no review |
+
+We had also missed that only an approver could sign on sight, so an approver's absence could still block both rosters. Any signer now can, since as many as could enact the admission have reviewed it. So whoever can sign a revocation can first finish the admission.
+
+Any other change can still be signed in one pass, and takes its number from its first signature. A `vouch` or a `move` whose review may take long can be approved first.
 
 ## One set of commands
 

@@ -135,9 +135,8 @@ fn numbers_signed(venue: &Venue, signer: &str) -> Vec<String> {
 fn with_theft() -> Venue {
     let (venue, files) = with_provider(1);
     venue.ok(&format!("{REQUESTS} {files}"));
-    assert!(venue.fails("venue sign --key s1.key").contains("0 of the 2 approvals"));
     venue.ok("venue approve --key s1.key");
-    assert!(venue.fails("venue sign --key s1.key").contains("1 of the 2 approvals"));
+    assert!(venue.ok("venue sign --key s1.key").contains("1 of the 2 approvals"));
     let key = venue.ok("keygen new.key");
     assert!(venue.ok(&format!("venue revoke b {key}")).contains("wrote revocation.toml"));
     venue
@@ -171,6 +170,32 @@ fn an_admission_that_has_a_signature_is_finished_at_once_and_the_revocation_foll
     assert!(sign_and_submit(&venue, "revocation.toml").contains("roster 4"));
     assert_eq!(numbers_signed(&venue, "s1"), ["2", "3", "4"]);
     assert!(venue.fails("venue sign spent.toml --key s2.key").contains("does not follow"));
+}
+
+/// These are the steps of the last release's manual.
+#[test]
+fn an_admission_without_a_statement_holds_up_no_revocation() {
+    let venue = founded();
+    venue.ok(&format!("venue add d 127.0.0.1:7004 {}", venue.ok("keygen d.key")));
+    venue.ok("venue sign --key s1.key --provider-asked");
+    venue.ok(&format!("venue revoke b {}", venue.ok("keygen new.key")));
+    assert!(sign_and_submit(&venue, "revocation.toml").contains("3 members, roster 2"));
+    venue.ok("venue sign --key s3.key --provider-asked");
+    assert!(venue.fails("venue submit").contains("each signer now runs `evencast venue sign`"));
+    venue.ok("venue sign --key s1.key");
+    assert!(venue.ok("venue submit").contains("4 members, roster 3"));
+}
+
+#[test]
+fn any_signer_can_finish_an_approved_admission_without_asking_the_provider() {
+    let venue = founded();
+    venue.ok(&format!("venue add d 198.18.0.7:7004 {}", venue.ok("keygen d.key")));
+    venue.ok("venue vouch 198.18.0.0/24 --last-link-us 40");
+    venue.ok("venue approve --key s1.key --provider-asked --accept-late");
+    assert!(venue.fails("venue sign --key s2.key --accept-late").contains("--provider-asked"));
+    venue.ok("venue sign --key s3.key --provider-asked --accept-late");
+    venue.ok("venue sign --key s2.key");
+    assert!(venue.ok("venue submit").contains("4 members, roster 2"));
 }
 
 #[test]

@@ -59,7 +59,9 @@ fn proposals_and_signatures_made_at_once_all_count() {
     let venue = founded();
     let add = |n| format!("venue propose add m{n} 127.0.0.1:{n} {}", venue.ok(&format!("keygen m{n}.key")));
     assert_eq!(at_once(&venue, (7100..7116).map(add).collect::<Vec<_>>()), [true; 16]);
-    assert_eq!(at_once(&venue, (1..=3).map(|n| format!("venue sign --key s{n}.key"))), [true; 3]);
+    for step in ["approve", "sign"] {
+        assert_eq!(at_once(&venue, (1..=3).map(|n| format!("venue {step} --key s{n}.key"))), [true; 3]);
+    }
     let shown = venue.ok("venue review --no-probes");
     assert!(shown.matches("admits").count() == 16 && shown.contains("with 3 of the 2"), "{shown}");
 }

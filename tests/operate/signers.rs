@@ -61,6 +61,9 @@ pub fn enact(venue: &Venue, change: &str) {
     venue.ok(&format!("venue propose {change}"));
     venue.ok("venue sign --key s1.key --provider-asked");
     venue.ok("venue sign --key s3.key --provider-asked");
+    if fs::read_to_string(venue.path("proposal.toml")).unwrap().contains("approval") {
+        venue.ok("venue sign --key s1.key");
+    }
     venue.ok("venue submit");
 }
 

@@ -224,9 +224,10 @@ fn an_unsigned_venue_of_the_third_release_names_signers_before_its_next_change()
     venue.ok("venue --venue copy.toml propose founding");
     for change in [None, Some(&admit)] {
         change.iter().for_each(|it| drop(venue.ok(&format!("venue propose {it}"))));
-        ["s1", "s2"]
-            .iter()
-            .for_each(|it| drop(venue.ok(&format!("venue sign --key {it}.key --provider-asked"))));
+        // An admission goes round twice.
+        for signer in ["s1", "s2"].into_iter().chain(change.map(|_| "s1")) {
+            venue.ok(&format!("venue sign --key {signer}.key --provider-asked"));
+        }
         venue.ok("venue submit");
     }
     venue.permit(&NAMES);

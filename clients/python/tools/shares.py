@@ -2,8 +2,9 @@
 
     python clients/python/tools/shares.py target/release/evencast
 
-Three nodes of one firm flood, and so does one node of another. A maker quotes through a node of its own, and through the
-second flooder's with another token. The daemons share the first --cores of this process's, and the clients have the rest.
+Three nodes of one firm flood, and so does one node of another. A maker quotes through a node of its own,
+and through the second flooder's with another token. The daemons share the first --cores of this process's,
+and the clients have the rest.
 """
 
 import argparse

@@ -165,7 +165,7 @@ impl Open {
         if let Edit::Share { member, share } = &edit {
             let member = VenueEdit::open_draft(&draft)?.find(member).map_err(|it| anyhow!(it.cause))?;
             self.changes.push(Change::SetShare { id: member.id.0, share: *share });
-            return Ok((self, format!("{:?} has a share of {share}", member.name)));
+            return Ok((self, format!("the firm of {:?} has a share of {share}", member.name)));
         }
         if let Edit::Firm { members } = &edit {
             let draft = VenueEdit::open_draft(&draft)?;
@@ -309,7 +309,7 @@ impl Open {
         let (amendment, terms) = Self::checked(&self.chain, self.changes)?;
         super::signing::check_threshold(&self.chain, &terms)?;
         let (described, missing) = (describe(&self.chain, &amendment), list::missing(&terms.roster()));
-        let admits = amendment.change.iter().any(|it| matches!(it, Change::Admit { .. }));
+        let admits = super::signing::admits(&amendment);
         let next = match (file.display(), admits && super::signing::can_be_approved(&self.chain, &amendment))
         {
             (file, true) => format!(

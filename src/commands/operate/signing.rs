@@ -78,30 +78,23 @@ impl VenueFiles {
             can_be_approved(&chain, &proposal.amendment),
             "only an admission to a running venue with several signers waits for approvals; run `evencast venue sign`"
         );
-        let approval = Approval::new(&proposal.amendment, &secret);
-        proposal.approvals.retain(|it| it.key != approval.key);
-        proposal.approvals.push(approval);
+        add_approval(&mut proposal, &secret);
         proposal.write(&vouching.proposals[0])?;
-        let (count, needed) = approvals(&chain, &proposal);
-        let next = if count < needed {
-            "pass it on"
-        } else {
-            "each of those signers now runs `evencast venue sign`"
-        };
-        Ok(format!("it has {count} of the {needed} approvals that it needs; {next}"))
+        Ok(describe_approvals(&chain, &proposal))
     }
 
+    /// An admission that lacks approvals gets one, and the signature only if that was the last.
     pub fn sign(&self, Signing { vouching, instead }: &Signing) -> anyhow::Result<String> {
         let _lock = lock_directory_of(&vouching.proposals[0])?;
         let (chain, mut proposal, secret) = self.open_to_vouch(vouching)?;
-        let (count, needed) = approvals(&chain, &proposal);
-        // An admission that has neither may be on its way round by an earlier release's steps.
-        let is_awaited = !proposal.approvals.is_empty() || !proposal.statements.is_empty();
-        ensure!(
-            count >= needed || !is_awaited || !can_be_approved(&chain, &proposal.amendment),
-            "this admission has {count} of the {needed} approvals that it needs, and a signature now could hold up an \
-             urgent roster; run `evencast venue approve`, and sign once it has them all"
-        );
+        if lacks_approvals(&chain, &proposal) {
+            add_approval(&mut proposal, &secret);
+        }
+        if lacks_approvals(&chain, &proposal) {
+            proposal.write(&vouching.proposals[0])?;
+            let state = describe_approvals(&chain, &proposal);
+            return Ok(format!("approved it, since a signature now could hold up an urgent roster\n{state}"));
+        }
         remember_signing(&vouching.key, &chain, &proposal.amendment, *instead)?;
         proposal.amendment.sign(&secret);
         proposal.write(&vouching.proposals[0])?;
@@ -122,7 +115,11 @@ impl VenueFiles {
             key.display()
         );
         check_threshold(&chain, &terms)?;
-        if chain.approvers(&proposal.amendment, &proposal.approvals).contains(&secret.public().into()) {
+        // As many as could sign it have reviewed it. So whoever could sign a revocation can first finish this, on sight.
+        let approvers = chain.approvers(&proposal.amendment, &proposal.approvals);
+        let is_approved = can_be_approved(&chain, &proposal.amendment)
+            && approvers.len() >= chain.terms().signers().threshold.into();
+        if is_approved || approvers.contains(&secret.public().into()) {
             return Ok((chain, proposal, secret));
         }
         let late = chain.made_late(&proposal.amendment);
@@ -163,9 +160,16 @@ impl VenueFiles {
 
     pub fn submit(&self, files: &[PathBuf]) -> anyhow::Result<String> {
         let lock = lock_directory_of(&self.venue)?;
-        let (mut chain, Proposal { amendment, .. }, _) = self.open_copies(files)?;
+        let (mut chain, proposal, _) = self.open_copies(files)?;
+        let (signers, amendment) = (chain.terms().signers(), &proposal.amendment);
+        ensure!(
+            proposal.approvals.is_empty()
+                || amendment.signed_by(&signers.keys).len() >= signers.threshold.into(),
+            "too few have signed this admission, which goes round twice: {}",
+            describe_approvals(&chain, &proposal)
+        );
         let (is_founding, before) = (chain.is_draft(), chain.terms().roster());
-        chain.enact(&amendment)?;
+        chain.enact(amendment)?;
         super::wire_switch::check(self.node.as_ref(), &before, &chain.terms().roster())?;
         let node = self.reader().filter(|_| !is_founding);
         let changed =
@@ -219,6 +223,30 @@ pub struct Signing {
 /// With one signature there is no wait between the first and the last.
 pub fn can_be_approved(chain: &Chain, amendment: &Amendment) -> bool {
     amendment.is_admission() && !chain.is_draft() && chain.terms().signers().threshold > 1
+}
+
+pub fn admits(amendment: &Amendment) -> bool {
+    amendment.change.iter().any(|it| matches!(it, Change::Admit { .. }))
+}
+
+/// A change that only concerns sites or addresses waits for approvals once it has one, or a provider's statement.
+fn lacks_approvals(chain: &Chain, proposal: &Proposal) -> bool {
+    let (count, needed) = approvals(chain, proposal);
+    let waits =
+        admits(&proposal.amendment) || !proposal.approvals.is_empty() || !proposal.statements.is_empty();
+    count < needed && waits && can_be_approved(chain, &proposal.amendment)
+}
+
+fn add_approval(proposal: &mut Proposal, secret: &SecretKey) {
+    let approval = Approval::new(&proposal.amendment, secret);
+    proposal.approvals.retain(|it| it.key != approval.key);
+    proposal.approvals.push(approval);
+}
+
+fn describe_approvals(chain: &Chain, proposal: &Proposal) -> String {
+    let (count, needed) = approvals(chain, proposal);
+    let next = if count < needed { "pass it on" } else { "each signer now runs `evencast venue sign`" };
+    format!("it has {count} of the {needed} approvals that it needs; {next}")
 }
 
 /// How many it has, and how many it needs.
@@ -290,7 +318,7 @@ pub fn remember_signing(
     ensure!(
         instead || signed.rfind(&place).is_none_or(|last| signed[last..].starts_with(&line)),
         "this key has signed another roster {number}, and two would split the venue; have that one signed and submitted \
-         first. Only if it can never be submitted, pass --instead"
+         first, which for an admission takes no further review. Only if it can never be submitted, pass --instead"
     );
     let length_before = file.metadata().with_context(context)?.len();
     let mut append = || {

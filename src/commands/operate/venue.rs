@@ -95,7 +95,7 @@ enum Action {
     },
     /// Say that you will sign an admission. Unlike a signature, that holds up no urgent roster meanwhile
     Approve(Vouching),
-    /// Add a signer's signature to a proposal
+    /// Add a signer's signature to a proposal, or its approval to an admission that lacks some
     Sign(Signing),
     /// Add a signed proposal to the venue file, from which a running node passes it to all the others
     Submit {

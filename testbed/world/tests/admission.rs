@@ -283,6 +283,7 @@ fn brief_and_full_reviews_compared() {
             let all = review(&venue, [sites.clone(), Vec::new()]);
             let objections = all.reviews.iter().flat_map(|it| &it.findings).filter(|it| it.objects());
             let contradictions = objections.clone().filter(|it| it.outcome == Outcome::Contradicted).count();
+            objections.clone().for_each(|it| println!("  {:?} {:?}: {}", it.outcome, it.fact, it.text));
             let objections =
                 format!("{} objections, of which {contradictions} contradict", objections.count());
             let few = review(&venue, [sites.split_off(sites.len() - 200), sites]);
