@@ -31,6 +31,21 @@ Before the allowance for a leader, the first row reached 1,750 ms, in a run of 3
 - A batch that was read after its slot's report still counted as timely at the desk, which then waited for that slot's block before it named the batch as late. A reaction was named at once. With a wait that was too short for the backlog, reactions won 136 races of 166, against 66 of 148 with no wait. Such a batch is now late at once.
 - A notice and its batch that are read in one turn can reach the clerk by two threads, in either order. The desk now takes them in either.
 
+## The limit of 400 ms was the same bug
+
+Three real clerks and their benchmark on six cores, which were too few, placed 74% of the orders late. A clerk that was over 400 ms behind did not wait at all, and so reported that it had seen nothing. The tables above call that a cost. It is a wrong answer, and the limit is gone: a report now waits for as long as its node takes. The core's queue holds about a second of work, which bounds the wait.
+
+I looked for a rule that keeps the tape quick while three of seven clerks are behind, such as not waiting if the other four say that they are level. Two of those four may be false, and the other two are under a third. So any such rule lets false clerks take honest orders' places, and the tape must wait.
+
+| Clerks, and their backlog | Late batches, with the limit and without | The worst lag, with and without |
+|---|---|---|
+| 2, 3,000 ms | 0, 0 | 300, 300 ms |
+| 3, 1,500 ms | 0, 0 | 250, 1,750 ms |
+| 7, 450 ms | 1,621, 0 | 250, 700 ms |
+| 7, 3,000 ms | 1,371, 0 | 650, 3,650 ms |
+
+The desk also forgot a notice 2 s after it came, by the arrival of later notices. Those have their own socket, so they can be read seconds ahead of their batches. A notice now stays until its slot has been reported. The test that asked for a lag shorter than every clerk's backlog could pass only with the wrong answer, and now asks for no late order in each case.
+
 ## On real daemons
 
 `evencast bench venue --clerks 1 --others 0 --flow even` gives one real clerk 20,000 orders a second from played publishers, which heed no ration. The two release builds ran alternately, for 6 or 8 s each. Other work filled the cores, so each run met a different host.

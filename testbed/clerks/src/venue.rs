@@ -279,8 +279,8 @@ impl Venue {
     fn tell_backlog(&mut self, at: usize) {
         let host = &self.hosts[at];
         let read_until = host.clocks(self.now.saturating_sub(host.backlog_ms)).wall;
-        if host.backlog_ms > 0 && slot::open(read_until) != slot::open(read_until - Duration::from_millis(1))
-        {
+        let is_new = slot::open(read_until) != slot::open(read_until - Duration::from_millis(1));
+        if host.backlog_ms > 0 && (is_new || self.now == 1) {
             self.post(at, self.now, Event::Input(Input::ReadUntil(read_until)));
         }
     }

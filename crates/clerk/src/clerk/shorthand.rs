@@ -224,7 +224,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
             return false;
         }
         // Its own node may have the batches, and be slow to read them.
-        let unread = slot::open(self.unread.report_until(now.wall))..slot::open(now.wall);
+        let unread = slot::open(self.unread.awaited_from(now.wall))..slot::open(now.wall);
         waiting.stage = match stage {
             Stage::Corrected => {
                 self.gate.penalize(from, now.mono);

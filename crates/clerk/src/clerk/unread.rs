@@ -6,7 +6,7 @@ use std::time::Duration;
 use evencast_tape::slot;
 use evencast_types::WallTime;
 
-/// A clerk whose node is further behind does not wait at all, so a flood cannot stall the tape.
+/// A clerk whose node is further behind gets the batches that it must vote on from the others.
 const LONGEST_WAIT: Duration = Duration::from_millis(400);
 
 /// How far the node has read. No report waits until the node has first said.
@@ -16,17 +16,19 @@ pub struct Unread {
 }
 
 impl Unread {
-    /// The time up to which the clerk may report.
-    pub fn report_until(&self, now: WallTime) -> WallTime {
-        self.since.filter(|&it| now < end_of_wait(it)).map_or(now, |it| it.min(now))
+    /// The time up to which the clerk may report, however long ago that is. The tape needs no report up to its `end`.
+    pub fn report_until(&self, now: WallTime, end: WallTime) -> WallTime {
+        self.since.map_or(now, |it| it.max(end).min(now))
     }
 
-    /// When [`Self::report_until`] reaches `time`, unless the node reads on before.
-    pub fn reaches(&self, time: WallTime) -> WallTime {
-        self.since.filter(|&it| it < time).map_or(time, |it| end_of_wait(it).max(time))
+    /// The time from which on the clerk leaves batches to its own node, which will soon have read them.
+    pub fn awaited_from(&self, now: WallTime) -> WallTime {
+        let is_brief = |&it: &WallTime| now < slot::due(slot::open(it)) + LONGEST_WAIT;
+        self.since.filter(is_brief).map_or(now, |it| it.min(now))
     }
-}
 
-fn end_of_wait(unread_since: WallTime) -> WallTime {
-    slot::due(slot::open(unread_since)) + LONGEST_WAIT
+    /// Whether the node has yet to read as far as `time`, and so will say when it has.
+    pub fn is_before(&self, time: WallTime) -> bool {
+        self.since.is_some_and(|it| it < time)
+    }
 }

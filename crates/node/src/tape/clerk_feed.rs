@@ -55,12 +55,14 @@ impl ClerkFeed {
                 tell(Input::Batch { batch, arrived });
             }
         }
-        outcome?;
-        let has_more = !self.tail.is_caught_up();
-        if let Some(time) = read_until.filter(|&it| !has_more && self.told != Some(it)) {
+        // A report would wait for ever for a log that cannot be read.
+        let has_more = outcome != Err(Halt::Unreadable) && !self.tail.is_caught_up();
+        if let Some(time) =
+            read_until.filter(|&it| outcome != Err(Halt::Lapsed) && !has_more && self.told != Some(it))
+        {
             self.told = read_until;
             tell(Input::ReadUntil(time));
         }
-        Ok(has_more)
+        outcome.map(|()| has_more)
     }
 }

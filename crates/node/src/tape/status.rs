@@ -110,6 +110,12 @@ impl TapeStatus {
             if tape.shown_end() < numbers.end {
                 return "its only clerk's last blocks are not on a second member's disk yet".to_owned();
             }
+            if self.clerks < self.quorum {
+                return format!(
+                    "the clerks in office at this node's last block need {} votes, and the roster has left {} of them; start a member that has later blocks",
+                    self.quorum, self.clerks
+                );
+            }
             format!(
                 "it needs {} of its {} clerks, running and in touch, and all of them for the first block or if one has lost its disk",
                 self.quorum, self.clerks

@@ -1,4 +1,4 @@
-//! A report waits for what its node has yet to read, but not for long.
+//! A report waits for what its node has yet to read, however long that takes.
 
 use super::*;
 
@@ -26,9 +26,14 @@ fn batches_that_wait_in_every_clerks_node_are_on_time_and_backdated_ones_are_not
 }
 
 #[test]
-fn a_flood_at_any_number_of_clerks_cannot_stall_the_tape() {
-    for (clerks, backlog_ms, most_ms) in [(3, 390, 700), (3, 1500, 700), (7, 450, 400)] {
-        let (_, worst_ms) = with_backlogs(clerks, backlog_ms);
-        assert!(worst_ms < most_ms, "{worst_ms} ms with {clerks} flooded");
+fn a_backlog_at_any_number_of_clerks_makes_no_order_late_and_delays_the_tape_only_by_its_length() {
+    // Five are a quorum. The tape cannot go on without the third of these, since two of the other four may be false.
+    let cases = [(2, 3000, 400), (3, 390, 700), (3, 1500, 1800), (7, 450, 750), (7, 3000, 3800)];
+    for (clerks, backlog_ms, most_ms) in cases {
+        let (late, worst_ms) = with_backlogs(clerks, backlog_ms);
+        assert!(
+            late == 0 && worst_ms < most_ms,
+            "{late} late and {worst_ms} ms with {clerks} behind by {backlog_ms}"
+        );
     }
 }
