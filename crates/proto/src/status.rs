@@ -47,6 +47,24 @@ pub struct Counters {
     /// Of those, the ones refused because the venue was overloaded.
     #[serde(default)]
     pub orders_over_ration: u64,
+    /// The other causes of `overloaded`: earlier orders have long been unconfirmed, or too many are.
+    #[serde(default)]
+    pub orders_refused_for_tape: u64,
+    #[serde(default)]
+    pub orders_refused_for_unconfirmed: u64,
+    /// Its calendar is full, or the queue in its uplink is.
+    #[serde(default)]
+    pub orders_refused_for_calendar: u64,
+    #[serde(default)]
+    pub orders_refused_for_uplink: u64,
+    /// A batch has waited too long for the disk, or for the sending threads.
+    #[serde(default)]
+    pub orders_refused_for_disk: u64,
+    #[serde(default)]
+    pub orders_refused_for_senders: u64,
+    /// The auction has no room left.
+    #[serde(default)]
+    pub orders_refused_for_auction: u64,
     pub batches_direct: u64,
     pub batches_relayed: u64,
     /// Batches whose key went through borrowed posts.
