@@ -15,6 +15,7 @@ const FEWEST_TO_RESERVE: usize = 8;
 const MOST_TAKEN: f64 = 0.5;
 /// If they use more cores than this, a thread that keeps to one could starve there.
 const MOST_CORES_TAKEN_TO_PIN: f64 = 0.6;
+const DAEMONS_PER_SHARED_CORE: usize = 8;
 const LOOK: Duration = Duration::from_millis(200);
 
 /// Nodes that read more orders than this a second, for each of the lab's cores, need all that they can get.
@@ -33,6 +34,7 @@ impl Couriers {
     /// due together. So the couriers' number sets the least head start that can be seen.
     fn among(self, cores: usize) -> usize {
         let wanted = match self {
+            Self::Exactly(0) => return 0,
             Self::Exactly(couriers) => couriers,
             Self::ForReads(per_s) if per_s <= LIGHT_READS_PER_S * cores as f64 && cores >= 32 => 12,
             Self::ForReads(_) => (cores / 4).min(6),
@@ -97,8 +99,9 @@ impl Cores {
     }
 
     fn of(all: Vec<usize>, count: usize, pace: Pace, couriers: Couriers) -> Self {
-        let couriers = couriers.among(count);
         let spin = pace == Pace::Exact && all.len() >= FEWEST_TO_RESERVE;
+        // Only a router that spins can do a courier's work too.
+        let couriers = couriers.among(count).max(usize::from(!spin));
         let (nodes, hub) = if spin { all.split_at(all.len() - couriers - 1) } else { (&all[..], &all[..]) };
         let (nodes, hub) = (nodes.to_vec(), hub.to_vec());
         Self {
@@ -131,6 +134,14 @@ impl Cores {
     pub fn on_nodes<T: Send>(&self, work: impl FnOnce() -> io::Result<T> + Send) -> io::Result<T> {
         let pinned = || pin_thread(0, &self.nodes).and_then(|()| work());
         std::thread::scope(|scope| scope.spawn(pinned).join()).unwrap_or_else(|panic| resume_unwind(panic))
+    }
+
+    /// Lowers the calling thread, which is to start so many `daemons`, if they could starve a hub that shares their cores.
+    /// The scheduler gives each runnable thread an equal share, and a late hub makes every node retry.
+    pub fn keep_daemons_below_hub(&self, daemons: usize) {
+        if !self.spin && daemons > DAEMONS_PER_SHARED_CORE * self.count {
+            let _ = set_priority(0, Priority::Nice);
+        }
     }
 
     /// Puts a thread behind the timed ones. Thread 0 is the calling one. If this fails, the run is only

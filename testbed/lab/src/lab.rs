@@ -180,7 +180,11 @@ impl Lab {
         cores.is_flat = machines.count() > 1;
         let files = Files::new(std::path::absolute(setup.directory.unwrap_or_else(fresh_directory))?);
         let (lock, kept_disks) = directory::claim(files.root(), returned_to.is_some())?;
-        let spawner = cores.on_nodes(|| Spawner::start(files.root())).context("starting the lab's keeper")?;
+        let spawner = cores.on_nodes(|| {
+            cores.keep_daemons_below_hub(nodes);
+            Spawner::start(files.root())
+        });
+        let spawner = spawner.context("starting the lab's keeper")?;
         std::fs::write(files.script(), serde_json::to_vec(&setup.script)?)?;
 
         let hub_namespace = Namespace::create().context("making the hub's namespace")?;

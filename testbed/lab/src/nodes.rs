@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use evencast_client::Target;
 use evencast_node::status::{PeerStatus, Status};
 use evencast_types::{NodeId, TapeEnd};
 use serde::de::DeserializeOwned;
@@ -125,7 +126,11 @@ pub(crate) fn honest(lab: &Lab, most: usize) -> impl Iterator<Item = NodeId> {
 }
 
 fn get<T: DeserializeOwned>(lab: &Lab, node: NodeId, path: &str) -> Option<T> {
-    serde_json::from_str(&evencast_client::http::get(&lab.target(node), path).ok()?.body).ok()
+    get_from(&lab.target(node), path)
+}
+
+pub(crate) fn get_from<T: DeserializeOwned>(target: &Target, path: &str) -> Option<T> {
+    serde_json::from_str(&evencast_client::http::get(target, path).ok()?.body).ok()
 }
 
 pub(crate) fn add_up(sum: &mut Value, part: Value) {

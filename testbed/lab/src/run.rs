@@ -25,7 +25,7 @@ use crate::state::State;
 use crate::taps::{Readings, Taps};
 use crate::timeline::Timeline;
 use crate::times::Times;
-use crate::timesheet::Stage;
+use crate::timesheet::{Stage, refusals};
 use crate::traders::{Book, Scribe, Traders};
 use crate::warm_up::{Started, await_convergence, await_ready};
 
@@ -290,8 +290,12 @@ fn trade(
             traders.submit(order);
         }
     };
+    let asked = lab.hosted.nodes().filter(|_| lab.timesheet.is_some() && lab.peer.is_none());
+    let asked = Vec::from_iter(asked.map(|node| (node, lab.target(node))));
+    let is_over = AtomicBool::new(false);
     std::thread::scope(|scope| {
         scope.spawn(submit_all);
+        let inquiry = scope.spawn(|| refusals::follow(&traders.book, &asked, (clock, start_ns), &is_over));
         let mut done = Duration::from_nanos(missed_ns).min(duration.saturating_sub(TICK));
         while done < duration {
             done = duration.min(done + TICK);
@@ -299,9 +303,16 @@ fn trade(
                 .play(lab, start_ns + done.as_nanos() as u64, |at_ns, action| actions.push((at_ns, action)))
                 .and_then(|()| lab.check())
                 .and_then(|()| lab.machines.post(&traders.book.take_slips()))
-                .inspect_err(|_| failed.store(true, Ordering::Relaxed))?;
+                .inspect_err(|_| {
+                    [&failed, &is_over].iter().for_each(|it| it.store(true, Ordering::Relaxed))
+                })?;
             lab.favour_senders();
             progress(Progress::Trading { done, of: duration });
+        }
+        is_over.store(true, Ordering::Relaxed);
+        let refusals = inquiry.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+        if let Some(timesheet) = &mut lab.timesheet {
+            timesheet.note_refusals(refusals);
         }
         Ok(actions)
     })

@@ -56,6 +56,8 @@ pub(crate) struct SubscriberView {
     pub firsts_ns: [OnceLock<u64>; 3],
     pub publisher: OnceLock<Publisher>,
     pub handed: AtomicU64,
+    /// Of its own trader's orders.
+    pub refused: AtomicU64,
     pub duplicate: AtomicU64,
     pub wrong: AtomicU64,
     /// What a scribe wrote, if the desk has one.
@@ -105,6 +107,9 @@ impl Book {
     fn note(&self, order: u64, step: Step) {
         locked(&self.slips).push(Slip { order, at_ns: self.clock.now_ns(), step });
         self.confirmed.fetch_add(matches!(step, Step::Confirmed(_)).into(), Ordering::Relaxed);
+        if let Step::Refused(_) = step {
+            self.desks[self.orders[order as usize].publisher.index()].refused.fetch_add(1, Ordering::Relaxed);
+        }
         match step {
             Step::Submitted => _ = self.open.fetch_add(1, Ordering::Relaxed),
             Step::Accepted(_) => {}

@@ -25,6 +25,8 @@ use super::round::Counter;
 use super::{LONGEST_SLEEP_NS, Record, Sent, Shared, courier};
 
 const FRAMES_PER_TURN: usize = 32;
+/// Frames that fall due wait for these.
+const FRAMES_PER_TURN_ALONE: usize = 8;
 const CLOCK_CHECK_NS: u64 = 100_000_000;
 const MOST_LOSSES: usize = 1 << 22;
 const LARGEST_BUNDLE_BYTES: usize = 1 << 16;
@@ -64,12 +66,20 @@ pub(crate) struct Loss {
     pub sent_ns: u64,
 }
 
+pub(super) struct Rounds {
+    pub plain: Vec<Counter>,
+    /// If there are none, bunched frames go by the plain rounds too.
+    pub bunched: Vec<Counter>,
+    /// If not, there is one plain round, and it is the router's to serve.
+    pub have_couriers: bool,
+}
+
 pub(super) struct Router {
     shared: Arc<Shared>,
     network: Network,
     ports: Vec<Port>,
     routers: Vec<RouterState>,
-    rounds: Vec<Counter>,
+    rounds: Rounds,
     agenda: Agenda<Event>,
     exchange: Option<Exchange>,
     /// When this turn of the loop began.
@@ -84,7 +94,7 @@ impl Router {
         shared: Arc<Shared>,
         venue: &Venue,
         colluders: impl Iterator<Item = Option<Box<dyn Colluder>>>,
-        rounds: Vec<Counter>,
+        rounds: Rounds,
         exchange: Option<Exchange>,
     ) -> Self {
         let port = |(&machine, id)| {
@@ -125,11 +135,12 @@ impl Router {
         for node in self.shared.hosted.nodes() {
             self.drain_colluder(node, checked_ns);
         }
+        let most_frames = if self.rounds.have_couriers { FRAMES_PER_TURN } else { FRAMES_PER_TURN_ALONE };
         while !self.shared.stopping.load(Ordering::Relaxed) {
             let now_ns = clock.now_ns();
             self.now_ns = now_ns;
             let mut frames = 0;
-            while frames < FRAMES_PER_TURN
+            while frames < most_frames
                 && let Some(()) = ring.next(|frame| {
                     let sent_ns = clock.at_monotonic(frame.wall_ns.wrapping_sub(wall_offset_ns));
                     if let Some(&from) = senders.get(&frame.link) {
@@ -153,8 +164,10 @@ impl Router {
                 *self.shared.sent.lock() = self.sent;
             }
             let is_idle = frames == 0 && !had_bundle;
-            if is_idle && self.shared.spin {
-                courier::stand_in(self.rounds.iter().map(Counter::round), now_ns);
+            if !self.rounds.have_couriers {
+                self.hand_over(is_idle);
+            } else if is_idle && self.shared.spin {
+                courier::stand_in(self.rounds.plain.iter().map(Counter::round), now_ns, u64::MAX);
             } else if is_idle {
                 let next_ns = self
                     .exchange
@@ -168,6 +181,16 @@ impl Router {
         self.record.traffic.dropped += ring.take_dropped().unwrap_or(0);
         self.record.traffic.bundles = self.exchange.map(|exchange| exchange.tally).unwrap_or_default();
         self.record
+    }
+
+    /// A courier's work. Bunches get only the time that nothing else wants.
+    fn hand_over(&self, is_idle: bool) {
+        let (round, now_ns) = (self.rounds.plain[0].round(), self.shared.clock.now_ns());
+        if round.due_ns() <= now_ns {
+            round.take_turn(now_ns, u64::MAX);
+        } else if is_idle {
+            courier::stand_in(self.rounds.bunched.iter().map(Counter::round), now_ns, round.due_ns());
+        }
     }
 
     /// False if no bundle has come.
@@ -315,8 +338,14 @@ impl Router {
     }
 
     fn post(&mut self, node: NodeId, due_ns: u64, packet: &[u8], edit: impl FnOnce(&mut [u8])) {
-        let round = self.shared.hosted.rank(node) % self.rounds.len();
-        self.record.traffic.dropped += u64::from(!self.rounds[round].post(node, due_ns, packet, edit));
+        let rank = self.shared.hosted.rank(node);
+        // The host's kernel answers a probe at once, whatever its stamp says.
+        let is_bunched = !self.shared.are_timed[rank] && Datagram::parse(packet).is_some();
+        let Rounds { plain, bunched, .. } = &mut self.rounds;
+        let rounds = if is_bunched && !bunched.is_empty() { bunched } else { plain };
+        let count = rounds.len();
+        self.record.traffic.dropped +=
+            u64::from(!rounds[rank % count].post((node, is_bunched), due_ns, packet, edit));
     }
 
     fn schedule(&mut self, at_ns: u64, event: Event) {

@@ -3,6 +3,7 @@
 //! The first machine writes the page anew at each step, so a run that fails leaves one too.
 
 mod page;
+pub(crate) mod refusals;
 mod threads;
 
 use std::collections::BTreeMap;
@@ -17,6 +18,7 @@ use crate::cores::{Load, Ticks};
 use crate::hub::Sent;
 use crate::lab::Lab;
 use crate::traders::locked;
+use refusals::Refusals;
 use threads::{ByKind, Threads};
 
 const LEAST_PAUSE: Duration = Duration::from_millis(250);
@@ -63,6 +65,7 @@ struct Part {
     place: u16,
     passages: BTreeMap<(Milestone, NodeId), Passage>,
     shifts: BTreeMap<Stage, Shift>,
+    refusals: Refusals,
 }
 
 pub(crate) struct Timesheet {
@@ -103,6 +106,10 @@ impl Timesheet {
         }
     }
 
+    pub fn note_refusals(&mut self, refusals: Refusals) {
+        self.own.refusals = refusals;
+    }
+
     /// Brings the present stage's figures up to date.
     fn count(&mut self, lab: &Lab) {
         let mut threads = locked(&self.threads);
@@ -119,6 +126,7 @@ impl Timesheet {
         kept.place = part.place;
         kept.passages.extend(part.passages);
         kept.shifts.extend(part.shifts);
+        kept.refusals.extend(part.refusals);
     }
 }
 

@@ -5,6 +5,7 @@ use std::fmt::{self, Write};
 
 use evencast_types::NodeId;
 
+use super::refusals::Refused;
 use super::threads::{ByKind, Spent};
 use super::{Milestone, Part, Shift, Stage};
 
@@ -31,7 +32,26 @@ pub(super) fn write(
             machines(&mut page, shifts)?;
         }
     }
+    refusals(&mut page, parts)?;
     Ok(page)
+}
+
+fn refusals(page: &mut String, parts: &BTreeMap<u16, Part>) -> fmt::Result {
+    let mut spans = BTreeMap::<u64, BTreeMap<&str, Refused>>::new();
+    for ((from_s, cause), part) in parts.values().flat_map(|part| &part.refusals) {
+        let sum = spans.entry(*from_s).or_default().entry(cause).or_default();
+        *sum = Refused { orders: sum.orders + part.orders, nodes: sum.nodes + part.nodes };
+    }
+    if !spans.is_empty() {
+        page.push_str(
+            "\n## Refusals, by the nodes' own counters\n\n| From second | Orders, by cause |\n|---|---|\n",
+        );
+    }
+    for (from_s, causes) in spans {
+        let causes = causes.iter().map(|(cause, it)| format!("{cause}: {} at {} nodes", it.orders, it.nodes));
+        writeln!(page, "| {from_s} | {} |", Vec::from_iter(causes).join("; "))?;
+    }
+    Ok(())
 }
 
 fn milestones(
