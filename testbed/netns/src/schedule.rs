@@ -46,7 +46,7 @@ pub fn pin_thread(thread: u32, cores: &[usize]) -> io::Result<()> {
 pub enum Priority {
     /// Never takes a core from another thread on waking.
     Batch,
-    /// Gets a ninth of an ordinary thread's share of a busy core.
+    /// Gets a thirtieth of an ordinary thread's share of a busy core.
     Nice,
     /// Gives way at once to any ordinary thread.
     Idle,
@@ -57,9 +57,9 @@ pub fn set_priority(thread: u32, priority: Priority) -> io::Result<()> {
     let policy = match priority {
         Priority::Batch => libc::SCHED_BATCH,
         Priority::Idle => libc::SCHED_IDLE,
-        // SAFETY: it takes only numbers.
         Priority::Nice => {
-            return check(unsafe { libc::setpriority(libc::PRIO_PROCESS, thread, 10) }).map(drop);
+            // SAFETY: it takes only numbers.
+            return check(unsafe { libc::setpriority(libc::PRIO_PROCESS, thread, 15) }).map(drop);
         }
     };
     // SAFETY: all zeros is a valid `sched_param`, and the only one that these policies take.

@@ -78,6 +78,9 @@ impl Inquiry {
             }
         }
         gains.push((health.refusal.map_or("other".into(), |it| format!("{it:?}")), gain("", rest)));
+        // Most are refused with the order before them, and never reach the core.
+        let by_interface = totals.api.orders_refused.saturating_sub(totals.protocol.orders_refused);
+        gains.push(("behind those, or by the interface".into(), gain("interface", by_interface)));
         for (cause, orders) in gains.into_iter().filter(|it| it.1 > 0) {
             let refused = self.refusals.entry((from_s, cause)).or_default();
             *refused = Refused { orders: refused.orders + orders, nodes: refused.nodes + 1 };
