@@ -1,9 +1,65 @@
-# Thousands of real daemons
+# Thousands of real daemons, and where their time goes
 
-[The question](a-cheaper-lab.md#the-question-that-only-more-machines-can-answer) is whether thousands of real daemons stay stable when they all react to one fault. Each step's own question was written here before its run.
+[The question](a-cheaper-lab.md#the-question-that-only-more-machines-can-answer) is whether thousands of real daemons stay stable when they all react to one fault. Each step's own question was written down before its run.
 
-The machines are rented VMs with 8 cores of AMD EPYC. Tunnels that use those cores join them, their speeds differ, and their hosts keep some of their time. Each figure is of one run of `bench/lab/large.py`, under `host-only`, on seed 7101.
+The machines are rented VMs with 8 cores of AMD EPYC. Tunnels that use those cores join them, their speeds differ, and their hosts keep some of their time, which is called stolen here. Each figure is of one run of `bench/lab/large.py`, under `host-only`, on seed 7101, built without link-time optimisation unless it says otherwise. A clerk's machine loses power for 5 s at about 32 s, and Asia is cut off from 50 to 60 s. Only that machine's logs are on a disk, and the others' are in memory. The *others* are the nodes that were never cut off or lost.
+
+**The brief's full size cannot be had.** 4,000 daemons at 20,000 orders/s need about 6,000 cores with their lab, and at most 2,048 can be rented at once.
+
+## Twelve machines
+
+These ran 2479c4be, to see that the lab still works across machines, and what one machine holds. They cost 10 core-hours. Pairs are p50 / p99.
+
+| | 48 daemons, 20,000 orders/s | 192 daemons, 2,000 orders/s |
+|---|---|---|
+| Promises broken; versions of the last block | 0; 1 | 0; 1 |
+| All were ready after | 18 s | 54 s |
+| Refused at the others | **4.9%** | None |
+| Timely before the faults | 96.9% | 99.75% |
+| The others' head start before the faults, ms | 0.51 / 33 | 0.51 / 6.4 |
+| Their confirmation, s | 0.88 / 6.2 | 0.73 / 1.6 |
+| Cores of 88: daemons; the lab | 40; 24 | 42; 23 |
+
+**Every node refused every order for 4 s, beginning 6 s after the cut had healed,** in the first run. No ration was in force. No simulated run and no run on one machine had shown that.
 
 ## A size between
 
 **The question.** An earlier venue of 4,000 [collapsed once it turned to relays](machines.md#the-second-full-size-runs), after a step from 512 with no size between. A venue of 192 hardly relays. So do 1,000 daemons at 2,000 orders/s start, and come through both faults, with 16 on each of 64 machines? That is a quarter of the `wide` run, with the same load on each machine.
+
+**They start, and keep every promise, but they do not carry the load.** This ran de8cf459, and cost 58 core-hours. None of 13 million timed copies was missing, and all 850 honest nodes had one last block. But 13.8% of the others' orders were refused, and 74% were timely before any fault.
+
+| Phase | The limit | Half | 90% | The last | Why the last were last |
+|---|---|---|---|---|---|
+| The daemon answers | | 1.0 s | 1.5 s | 3.4 s | Slower machines |
+| It has heard 97% of its peers | 0.6 s: three trips of 150 ms, and 16,000 key exchanges on a machine | 12.5 s | 12.5 s | 12.6 s | All waited alike, so this is a pace in the daemon |
+| It takes orders | 7 s for each sample: 1,000 senders share a router's 150 probes a second | 51.0 s | 51.5 s | 126 s | All five were on machines with over 55% stolen, and had estimated only 826 to 847 peers |
+| It says `fair` | The same | 57.9 s | 58.5 s | Never | 35 did not. The five that the report names found a queue in their uplink |
+| It has the last block | | 0.00 s | 0.01 s | 0.11 s | A machine with 58% stolen |
+
+| One order, among the others | The limit | Typical | The slowest 1% | Why |
+|---|---|---|---|---|
+| Added delay, before the faults | 5 ms: the wait for a batch, a sync and the margin for planning | 15 ms | 515 ms | Publishers that waited for a core |
+| Head start, before the faults | 30 ms, which is the queue that colluders hold in shared links | 53 ms | 503 ms | An order is judged by its latest readers, who were on the slowest machines. The lab itself was 83 ms late at p99 |
+| Hand-over, before the faults | 0.1 ms, a bare forwarder's | 1.0 ms | 4.4 s | Nodes on starved machines fell up to 51 s behind |
+| Confirmation | About 0.6 s: four trips of 150 ms | 1.6 s | 9.4 s | The tape stalled, and every node waited for it |
+
+| All 512 cores | Computing in programs | In the kernel | Stolen | Idle | Threads that waited for a core | For a disk |
+|---|---|---|---|---|---|---|
+| The last 35 s before 90% took orders | 20% | 19% | 21% | 41% | 168 | 1.3 |
+| The flow, before the faults | 38% | 29% | 16% | 17% | 703 | 0.01 |
+
+The shares are from each machine's `/proc/stat`, and the last two columns are the mean numbers of threads in that state, by the lab's `time.md`. Sending is in the kernel's share: a machine sent 18 Mbit/s in the start, and 155 in the flow, so no link was full.
+
+| Cores in the flow | Core threads | The lab's spinning | Tape | Sending | Tunnels | Checks | Clerks |
+|---|---|---|---|---|---|---|---|
+| Measured | 128 | 109 | 19 | 17 | 15 | 10 | 3.4 |
+
+The limit for the daemons is 30 to 63 cores. That is 1,350 batches a second at each of 1,000 nodes, with a check of 11.5 us and a wake-up of 10 to 35. They took 214.
+
+**So the start waits, and the flow is both busy and held up by its tail.**
+
+- In the start the machines were mostly idle, and waited for the daemon's own pace of greetings and probes.
+- A quarter of the machines had 27 to 58% of their time stolen. They were the last in every phase.
+- Those machines held up the others through the tape. Most nodes logged that it was not keeping up, and the whole venue refused 69 to 96% of its orders at 6 to 10 s and at 62 to 66 s. So the stall of the first run needs no high rate.
+- About half of the datagrams were not copies of honest orders: 98 million were untimed, beside 111 million timed ones.
+- The lab kept a quarter of the cores to spin on, while daemons waited for the rest.
