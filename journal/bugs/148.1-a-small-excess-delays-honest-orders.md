@@ -1,4 +1,4 @@
-# 148.1: Colluders that overload a venue only a little delay honest orders (open)
+# 148.1: Colluders that overload a venue only a little delay honest orders
 
 A model found it when four tests of `testbed/sim/tests/overload.rs` failed. Figures are simulated.
 
@@ -17,5 +17,18 @@ So the earlier build has the fault too, at lower rates. The newer one misses on 
 
 **A wrong guess.** I suspected the rule that ends a ration with its burst. Switching it off changed none of the four tests.
 
-## State
-It is open. `nor_do_they_delay_honest_orders_by_a_smaller_excess` keeps the test's former load of 120, and is expected to fail.
+## The fix
+**A publisher that flouts its ration takes turns, however short the backlog.** The rationer names it once a ration has been in force for a second, it still sends over three even parts of the flow, and its batches wait over 30 ms. An honest publisher has slowed down by then. The verdict ends when it sends less, or 10 s after its batches last waited.
+
+| Option | Seeds under 95%, of 4 at each of 11 rates from 40 to 160; the worst |
+|---|---|
+| As it was | 14 of 44; 83% |
+| A shorter `LONG_WAIT` | Not tried. A wait of 30 ms is eight datagrams on these hosts, too few to tell who brings them, and in a burst from all it would heap everyone's wait on the busiest |
+| The verdict, renewed at each tick | 18 of 44; 85% |
+| **The verdict, remembered** | 4 of 44; 92% |
+
+**A second wrong guess** was the row before last. It passed the one test, and was worse over the sweep. Holding the colluders back ended the strain, so the ration was lifted, they got their places back, and the wait climbed to 100 ms again every few seconds.
+
+**What is left** is the first second of a flood, in which nothing can tell it from an honest burst. `LONG_WAIT` still bounds that.
+
+`nor_do_they_delay_honest_orders_by_a_smaller_excess` is an ordinary test again, with its load, limit and seed as they were.

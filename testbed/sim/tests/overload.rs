@@ -190,7 +190,6 @@ fn colluders_that_cry_overload_and_stuff_make_no_honest_publisher_refuse() {
 }
 
 #[test]
-#[should_panic(expected = "open bug 148.1")]
 fn nor_do_they_delay_honest_orders_by_a_smaller_excess() {
-    assert!(timely_beside_stuffers(0.75) > 0.95, "open bug 148.1");
+    assert!(timely_beside_stuffers(0.75) > 0.95);
 }

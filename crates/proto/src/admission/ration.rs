@@ -38,6 +38,13 @@ const FLOW_MEMORY: Duration = Duration::from_secs(1);
 /// its cause has gone, and publishers may at once send up to the second part of what got through.
 const RECENT: Duration = Duration::from_millis(100);
 const SAFE_PART: f32 = 0.5;
+/// By then an honest publisher has heard of its ration, and keeps to it.
+const HEEDED_AFTER: Duration = Duration::from_secs(1);
+/// One that then still sends this many times an even part of the flow, while its batches wait this long, flouts it.
+const MOST_PARTS: f32 = 3.0;
+const FLOUTED_WAIT: Duration = TARGET_WAIT.saturating_mul(2);
+/// Holding it back ends the strain, and so the ration. It must not get its place back for that.
+const REMEMBERED: Duration = Duration::from_secs(10);
 const KEPT_AT_ONSET: f32 = 0.2;
 /// Any host can take this many small batches a second. If it is slow with fewer, a ration would not help it.
 const FEWEST_BATCHES: f32 = 25.0;
@@ -48,6 +55,8 @@ struct Flow {
     work_us: f32,
     /// How long its last batch waited.
     wait_us: u32,
+    /// See [`Rationer::is_flouted_by`].
+    flouts_until: Instant,
 }
 
 #[derive(Default)]
@@ -76,6 +85,10 @@ pub(crate) struct Rationer {
     strained: Instant,
     shares: Shares,
     is_rationing: bool,
+    /// The last tick at which nothing was rationed.
+    unrationed: Instant,
+    /// No flow is a flouter's after this.
+    flouted_until: Instant,
 }
 
 impl Rationer {
@@ -142,13 +155,37 @@ impl Rationer {
         self.recent_rate = recent_us / (RECENT + passed).as_secs_f32();
         self.tape.handle_flow(now, || self.flows.iter().map(|flow| flow.work_us).sum::<f32>() / self.span);
         self.is_rationing = self.strained > Instant::ZERO && now < self.strained + LIFTED_AFTER;
-        if self.is_rationing {
+        if !self.is_rationing {
+            self.unrationed = now;
+        }
+        if self.is_rationing || now < self.flouted_until {
             self.shares.rank(self.flows.len(), |publisher| self.flows[publisher].work_us / self.span);
             if self.strained + passed >= now {
                 self.strained_rate = self.shares.flows().total;
             }
+            self.find_flouters(now);
         }
         self.fade(1.0 - passed.div_duration_f32(FLOW_MEMORY));
+    }
+
+    /// The flows must have just been ranked.
+    fn find_flouters(&mut self, now: Instant) {
+        let is_heeded = now >= self.unrationed + HEEDED_AFTER;
+        let most = MOST_PARTS * self.shares.flows().total / self.shares.flows().shares;
+        for (publisher, flow) in (0..).map(NodeId).zip(&mut self.flows) {
+            let wait = Duration::from_micros(flow.wait_us.into());
+            if flow.work_us / self.span <= self.shares.part(publisher, most) {
+                flow.flouts_until = Instant::ZERO;
+            } else if is_heeded && wait > FLOUTED_WAIT || now < flow.flouts_until && wait > TARGET_WAIT {
+                (flow.flouts_until, self.flouted_until) = (now + REMEMBERED, now + REMEMBERED);
+            }
+        }
+    }
+
+    /// Whether `publisher` sends far more than its part, and batches still wait, though it has had time to slow down.
+    /// Rations cannot shorten that wait, so the intake must keep it from the others.
+    pub fn is_flouted_by(&self, publisher: NodeId) -> bool {
+        self.flows.get(publisher.index()).is_some_and(|flow| self.ticked < flow.flouts_until)
     }
 
     fn fade(&mut self, kept: f32) {
@@ -245,6 +282,26 @@ mod tests {
         assert!(is_rationed([Unclear, Starved], 2));
         assert!(!is_rationed([Unclear, Starved], 0) && !is_rationed([Unclear, Unclear], 2));
         assert!(!is_rationed([Level, Starved], 2));
+    }
+
+    #[test]
+    fn a_publisher_flouts_its_ration_only_once_it_could_have_heard_and_until_it_slows_down() {
+        let mut rationer = Rationer::default();
+        rationer.handle_batch(at(5000), NodeId(29), 0);
+        let mut flouters = |span_ms, wait_ms| {
+            play(&mut rationer, span_ms, wait_ms);
+            Vec::from_iter((0..30).filter(|&id| rationer.is_flouted_by(NodeId(id))))
+        };
+        assert_eq!(flouters(5000..5900, 60), []);
+        assert_eq!(flouters(5900..6200, 60), [1, 2]);
+        assert_eq!(flouters(6200..12_000, 0), [1, 2], "the ration has ended, but only because they wait");
+        for ms in 12_000..16_000 {
+            rationer.handle_batch(at(ms), NodeId(2), 0);
+            rationer.judge(at(ms));
+        }
+        assert!(!rationer.is_flouted_by(NodeId(1)) && rationer.is_flouted_by(NodeId(2)));
+        play(&mut rationer, 16_000..17_000, 0);
+        assert!(!rationer.is_flouted_by(NodeId(2)));
     }
 
     #[test]
