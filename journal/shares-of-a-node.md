@@ -40,6 +40,18 @@ The ration already cut the busiest publishers to one level, and took nothing fro
 
 At first a share was a member's, and a firm had the sum of its members'. We thought that an assessor could not divide one allowance among a firm's nodes, since it judges only some publishers. That was wrong: it reads every publisher's batches, and only *tells* some. So it now fills twice, first among the firms and then among each firm's nodes. Of a firm that is within its share, each node may send what the busiest would if all grew by one factor. So an idle node can take over from its sister at once.
 
+`clients/python/tools/shares.py` overloads 13 real daemons. Eight only receive, and share one core. Four flood with 20,000 orders/s each, three of them for one firm. A maker sends 50 quotes a second through a node of its own, and 50 through the lone flooder's with another token. These are single runs of 12 s, in the profile `dev`.
+
+| Roster | Three nodes, orders/s | One node | Quotes refused, at its own node and at the flooder's |
+|---|---|---|---|
+| No firm named, as all were treated before | 21,853 | 7,311 | 0 and 0 of 545 |
+| Shares 1 to 1 | 15,931 | 15,757 | 0 and 0 of 561 |
+| Shares 1 to 4 | 5,625 | 18,415, of the 20,000 that it was offered | 0 and 0 of 557 |
+
+Every flooding node refused thousands of orders for its ration, and the maker's none.
+
+Our first rig put five daemons on one core. There the same rosters gave 2.7, 1.7 and 1.05 to 1, and the maker's own node refused up to 6% of its quotes, none for its ration. A publisher that is itself starved refuses for other causes, and forgoes part of its ration. So shares divide what the *receivers* can take, and cannot protect a firm whose own host is overloaded. They also hold only the nodes that heed their rations. What an altered node sends is bounded by the venue's rate and by the intake, both of which still go by node.
+
 A firm that hides that it is one still gets a share for each node. Only the signers can know that, and they can name the firm or raise the others' shares.
 
 `evencast usage` counts on the API's thread, which reads the log's tail anyway, so it costs the live path nothing. Its figures go through the same embargo as the other totals.

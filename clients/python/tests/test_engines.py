@@ -198,7 +198,7 @@ def test_usage_names_the_heavy_firm_and_its_share() -> None:
                 publisher.submit(b"x" * 1000)
             firms = json.loads(venue.run(f"usage --json --api {venue.unix(2)}"))
             named = [(it["name"], it["share"]) for it in firms]
-            return named == [("node-0", 5), ("node-2", 1)] and 0.8 < firms[0]["part"] < 0.97
+            return named == [("node-0", 4), ("node-2", 1)] and 0.8 < firms[0]["part"] < 0.97
 
         wait_until(are_ranked)
         assert " node-0 " in venue.run(f"usage --api {venue.unix(0)}").splitlines()[1]

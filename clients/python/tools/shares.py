@@ -3,8 +3,8 @@
     python clients/python/tools/shares.py target/release/evencast
 
 Three nodes of one firm flood, and so does one node of another. A maker quotes through a node of its own,
-and through the second flooder's with another token. The daemons share the first --cores of this process's,
-and the clients have the rest.
+and through the second flooder's with another token. The other members only receive. They share one core, so
+they are the ones that overload. Give it at least five more cores, for the publishers and their clients.
 """
 
 import argparse
@@ -22,6 +22,7 @@ from venue import Venue
 import evencast
 
 WIDE, NARROW, MAKER = (0, 1, 2), 3, 4
+PUBLISHERS = 5
 SETTLING_S, MEASURED_S = 8, 12
 QUOTES_PER_S = 50
 # The commands that set up each venue.
@@ -55,25 +56,24 @@ def quote(makers: list[evencast.Publisher]) -> list[str]:
     return [str(dict(it)) for it in outcomes]
 
 
-def run(binary: Path, commands: list[str], cores: int, order_bytes: int, rate: int) -> None:
-    venue, all_cores = Venue(5, binary=binary), sorted(os.sched_getaffinity(0))
-    for command in commands:
+def run(binary: Path, commands: list[str], receivers: int, order_bytes: int, rate: int) -> None:
+    venue, all_cores = Venue(PUBLISHERS + receivers, binary=binary), sorted(os.sched_getaffinity(0))
+    for command in "clerks node-0 node-1 node-3 node-4", *commands:
         venue.run(f"venue {command}")
     with ExitStack() as stack:
         stack.push(venue)
         for token in "flood", "maker":
             venue.run(f"token add {token} --scope read,publish,metrics --config {NARROW}.toml")
         flood, maker = ((venue.directory / f"{it}.token").read_text().strip() for it in ("flood", "maker"))
-        os.sched_setaffinity(0, all_cores[:cores])
-        for node in range(5):
+        for node in reversed(range(len(venue.ids))):
+            os.sched_setaffinity(0, all_cores[1:] if node < PUBLISHERS else all_cores[:1])
             venue.start(node)
-        os.sched_setaffinity(0, all_cores[cores:])
         stack.callback(os.sched_setaffinity, 0, all_cores)
         for node in *WIDE, MAKER:
             venue.await_ready(node)
         for node in *WIDE, NARROW:
             lines = stack.enter_context(subprocess.Popen(["yes", "x" * order_bytes], stdout=subprocess.PIPE))
-            words = f"publish --api {venue.unix(node)} --rate {rate} --credential-file flood.token".split()
+            words = f"publish --api {venue.unix(node)} --rate {rate} --fail-fast --credential-file flood.token".split()
             out = subprocess.DEVNULL
             flooder = subprocess.Popen(
                 [venue.binary, *words], cwd=venue.directory, stdin=lines.stdout, stdout=out, stderr=out
@@ -84,7 +84,7 @@ def run(binary: Path, commands: list[str], cores: int, order_bytes: int, rate: i
         makers = [evencast.Publisher(venue.unix(it), credential=maker) for it in (MAKER, NARROW)]
         began_ns = time.time_ns()
         outcomes = quote([stack.enter_context(it) for it in makers])
-        rationed = [over_ration(venue, it, flood) for it in range(5)]
+        rationed = [over_ration(venue, it, flood) for it in range(PUBLISHERS)]
         counts = Counter[int]()
         with evencast.Tape(venue.unix(MAKER), since_ns=began_ns, prefixes=[b"x"]) as tape:
             for block in tape:
@@ -101,13 +101,13 @@ def main() -> None:
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     parser.add_argument("binary", type=Path)
-    parser.add_argument("--cores", type=int, default=1)
+    parser.add_argument("--receivers", type=int, default=8)
     parser.add_argument("--bytes", type=int, default=200, help="of a flooder's order")
-    parser.add_argument("--rate", type=int, default=45_000, help="that each flooding node is offered")
+    parser.add_argument("--rate", type=int, default=20_000, help="that each flooding node is offered")
     options = parser.parse_args()
     for name, commands in SETTINGS.items():
         print(name)
-        run(options.binary, commands, options.cores, options.bytes, options.rate)
+        run(options.binary, commands, options.receivers, options.bytes, options.rate)
 
 
 if __name__ == "__main__":
