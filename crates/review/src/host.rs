@@ -88,9 +88,11 @@ impl Entrance<'_> {
     /// Whether no way into the subnet has `hop`, nor one that could be its twin on another ECMP branch.
     async fn is_foreign(&self, hop: Heard, depth: Ttl) -> bool {
         let mut seen: Vec<Heard> = Vec::new();
-        for way in self.samples() {
+        for (earlier, way) in self.samples().enumerate() {
             seen.extend(way.hop(depth).await);
-            let is_spread = seen.iter().any(|it| it.from != seen[0].from);
+            // A brief review does not wait for a busy router, so a silent way may be another branch.
+            let has_silence = self.desk.is_brief && seen.len() <= earlier;
+            let is_spread = has_silence || seen.iter().any(|it| it.from != seen[0].from);
             let could_be =
                 |it: &Heard| it.from == hop.from || (is_spread && (it.rtt - hop.rtt).abs() < BRANCHES_APART);
             if seen.iter().any(could_be) {

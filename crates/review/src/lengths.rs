@@ -279,7 +279,8 @@ impl Entrance<'_> {
             );
         }
         let mut above = anchors.iter().filter(|it| it.ruling.0 == Agrees);
-        if near > limit + SLACK || above.clone().any(|it| it.anchor.length >= link) {
+        // Only its own slowness can put a hop farther away than the router behind it.
+        if near > limit + SLACK || vouched <= SLACK || above.clone().any(|it| it.anchor.length >= link) {
             return (
                 Unsettled,
                 format!("{hop} is slow to answer, so the last link after it cannot be timed"),

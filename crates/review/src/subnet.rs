@@ -16,6 +16,8 @@ use super::way::RouteToSite;
 /// No subnet is sought beyond these lengths.
 const WIDEST: u8 = 19;
 const NARROWEST: u8 = 29;
+/// A brief review objects to a swallowed address only if it finds that so many times.
+const BRIEF_TRIALS: usize = 3;
 /// How many routers an applicant is taken to play at most.
 const MOST_PLAYED: u8 = 8;
 
@@ -121,7 +123,11 @@ impl Entrance<'_> {
         let (address, prefix) = (subnet.broadcast(), self.prefix);
         self.is_surely_blind(address).await.then_some(())?;
         let text = format!("{address} is swallowed as a broadcast address, so {prefix} is not one subnet");
-        if may_be_filtered(address) && self.is_blind(prefix.broadcast()).await {
+        // A filter would drop the stated broadcast address too. A brief review may not hear enough to be sure that it does.
+        let at_router = RouteToSite::to(self.desk, prefix.broadcast()).at(self.depth);
+        if self.is_moot(address) && self.desk.ask(at_router).await.is_none()
+            || may_be_filtered(address) && self.is_blind(prefix.broadcast()).await
+        {
             return Some((Suspect, format!("{text}, unless a filter drops that address")));
         }
         Some((Contradicted, text))
@@ -191,8 +197,13 @@ impl Entrance<'_> {
     }
 
     async fn is_surely_blind(&self, address: Ipv4Addr) -> bool {
-        self.is_blind(address).await
-            && RouteToSite::to(self.desk, address).sure_hop(self.depth).await.is_none()
+        // A brief review does not insist at a busy router, and among thousands of addresses some lose a few replies by chance.
+        for _ in 0..if self.desk.is_brief { BRIEF_TRIALS } else { 1 } {
+            if !self.is_blind(address).await {
+                return false;
+            }
+        }
+        RouteToSite::to(self.desk, address).sure_hop(self.depth).await.is_none()
     }
 
     /// The router before the gateway that swallows probes for `address` and not those for `control`.

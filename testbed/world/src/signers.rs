@@ -88,15 +88,54 @@ enum Arrival {
     AtHost(HostId),
 }
 
-/// The packets that are on their way, by the time at which they arrive.
-struct Traffic<'a> {
+/// A signer's probes and their replies, on their way through the model.
+pub struct Traffic<'a> {
     network: &'a Network,
+    signer: HostId,
+    routers: BTreeMap<RouterId, RouterState>,
     arrivals: BinaryHeap<Reverse<(u64, u64)>>,
     packets: BTreeMap<u64, (Arrival, Vec<u8>)>,
     count: u64,
 }
 
-impl Traffic<'_> {
+impl<'a> Traffic<'a> {
+    pub fn new(network: &'a Network, signer: HostId) -> Self {
+        let (routers, arrivals, packets) = Default::default();
+        Self { network, signer, routers, arrivals, packets, count: 0 }
+    }
+
+    pub fn handle_probe(&mut self, left: Instant, packet: Vec<u8>) {
+        self.send(self.signer, left.as_nanos(), packet);
+    }
+
+    /// The next packet that reaches the signer by then.
+    pub fn poll_reply(&mut self, by: Instant, hosts: &mut impl Hosts) -> Option<Sent> {
+        loop {
+            let (at_ns, arrival, packet) = self.pop_by(by.as_nanos())?;
+            let now = Instant::from_nanos(at_ns);
+            match arrival {
+                Arrival::AtRouter(visit) => {
+                    let router = self.routers.entry(visit.router).or_default();
+                    if let Some(reply) = self.network.answer(&visit, &packet, at_ns, router) {
+                        self.push(at_ns + reply.trip.delay_ns, Arrival::AtHost(reply.host), reply.packet);
+                    }
+                }
+                Arrival::AtHost(host) if host == self.signer => return Some((now, packet)),
+                Arrival::AtHost(host) => {
+                    let by_linux = || Vec::from_iter(packet::host_reply(&packet).map(|reply| (now, reply)));
+                    for (at, reply) in hosts.answer(host, now, &packet).unwrap_or_else(by_linux) {
+                        self.send(host, at.as_nanos(), reply);
+                    }
+                }
+            }
+        }
+    }
+
+    /// The most probes that any router has had in one second.
+    pub fn busiest_second(&self) -> u32 {
+        self.routers.values().map(RouterState::busiest_second).max().unwrap_or(0)
+    }
+
     fn send(&mut self, from: HostId, at_ns: u64, mut packet: Vec<u8>) {
         match self.network.send(from, &packet, !self.count) {
             Fate::Host { host, trip, ttl } => {
@@ -155,36 +194,19 @@ pub fn review_briefly_from(
 
 fn run(network: &Network, signer: HostId, mut admission: Admission, hosts: &mut impl Hosts) -> Reviewed {
     let mut now = Instant::ZERO;
-    let mut traffic = Traffic { network, arrivals: BinaryHeap::new(), packets: BTreeMap::new(), count: 0 };
-    let (mut routers, mut probes) = (BTreeMap::<RouterId, RouterState>::new(), 0);
+    let (mut traffic, mut probes) = (Traffic::new(network, signer), 0);
     while let Some(timeout) = admission.poll_timeout() {
         while let Some(probe) = admission.poll_probe() {
             probes += 1;
-            traffic.send(signer, now.as_nanos(), probe.packet);
+            traffic.handle_probe(now, probe.packet);
         }
-        let Some((at_ns, arrival, packet)) = traffic.pop_by(timeout.as_nanos()) else {
-            now = now.max(timeout);
-            admission.handle_timeout(now);
-            continue;
-        };
-        now = now.max(Instant::from_nanos(at_ns));
-        match arrival {
-            Arrival::AtRouter(visit) => {
-                if let Some(reply) =
-                    network.answer(&visit, &packet, at_ns, routers.entry(visit.router).or_default())
-                {
-                    traffic.push(at_ns + reply.trip.delay_ns, Arrival::AtHost(reply.host), reply.packet);
-                }
-            }
-            Arrival::AtHost(host) if host == signer => admission.handle_icmp(now, &packet),
-            Arrival::AtHost(host) => {
-                let by_linux = || Vec::from_iter(packet::host_reply(&packet).map(|reply| (now, reply)));
-                for (at, reply) in hosts.answer(host, now, &packet).unwrap_or_else(by_linux) {
-                    traffic.send(host, at.as_nanos(), reply);
-                }
-            }
+        let reply = traffic.poll_reply(timeout, hosts);
+        now = now.max(reply.as_ref().map_or(timeout, |it| it.0));
+        match reply {
+            Some((_, packet)) => admission.handle_icmp(now, &packet),
+            None => admission.handle_timeout(now),
         }
     }
-    let busiest_second = routers.values().map(RouterState::busiest_second).max().unwrap_or(0);
+    let busiest_second = traffic.busiest_second();
     Reviewed { reviews: admission.finish(), seconds: now.as_nanos() as f64 / 1e9, probes, busiest_second }
 }

@@ -198,12 +198,31 @@ fn a_brief_review_of_4000_nodes_takes_under_ten_minutes_and_settles_most_facts()
         let sites = [venue.applications(), Vec::new()];
         let found = review_briefly_from(&venue.network, venue.signers()[0], sites, [1; 32], &mut Linux);
         let findings = || found.reviews.iter().flat_map(|review| &review.findings);
-        // A full review contradicts as many of these 1,800 sites.
-        assert!(findings().filter(|it| it.outcome == Outcome::Contradicted).count() < 5, "{profile}");
+        assert_eq!(findings().find(|it| it.outcome == Outcome::Contradicted), None, "{profile}");
         let agreed =
             findings().filter(|it| it.fact == Fact::Gateway && it.outcome == Outcome::Agrees).count();
         assert!(agreed * 10 > found.reviews.len() * 7, "{profile}: {agreed} of {}", found.reviews.len());
         assert!(found.seconds < 600.0 && found.busiest_second <= 100, "{profile}: {} s", found.seconds);
+    }
+}
+
+/// These have busy routers on ECMP branches, filters on addresses that end in 255, and a slow hop before a short link.
+#[test]
+fn a_brief_review_takes_no_silence_or_slowness_for_a_contradiction() {
+    for profile in [ProfileName::Internet, ProfileName::Routed] {
+        let options = RunOptions {
+            profile,
+            nodes: 4000,
+            seed: 2,
+            vouch: Vouch::All,
+            pin_subnets: true,
+            ..RunOptions::default()
+        };
+        let venue = Venue::build(&options).unwrap();
+        let sites = [venue.applications(), Vec::new()];
+        let found = review_briefly_from(&venue.network, venue.signers()[0], sites, [1; 32], &mut Linux);
+        let mut findings = found.reviews.iter().flat_map(|review| &review.findings);
+        assert_eq!(findings.find(|it| it.outcome == Outcome::Contradicted), None, "{profile}");
     }
 }
 
@@ -265,7 +284,7 @@ fn a_brief_review_finds_false_facts_among_4000_nodes() {
 #[ignore = "prints the figures of journal/admitting-thousands.md"]
 fn brief_and_full_reviews_compared() {
     for profile in [ProfileName::Clean, ProfileName::Internet, ProfileName::Routed] {
-        for seed in 1..=4 {
+        for seed in 1..=10 {
             let options = RunOptions {
                 profile,
                 nodes: 4000,
