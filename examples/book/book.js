@@ -4,7 +4,6 @@
 /** @typedef {{ name: string, owner: string, size: number, price: number }} Resting */
 
 const ORDER = /^(buy|sell) ([1-9]\d{0,8}) at ([1-9]\d{0,8})$/;
-const ID_MEMORY_NS = 600n * 10n ** 9n;
 const ENDS_ORDERS = ["removed", "barred", "revoked"];
 
 export class Book {
@@ -13,24 +12,18 @@ export class Book {
   bids = [];
   /** @type {Resting[]} */
   asks = [];
-  #ids = new Map();
 
   /** @param {Block} block */
   apply(block) {
     if (!block.changes) throw new Error("the node does not say who its members are");
-    for (const [id, seen] of this.#ids) {
-      if (seen >= block.end_ns - ID_MEMORY_NS) break;
-      this.#ids.delete(id);
-    }
     const trades = [];
     for (const { firm, name } of block.lapsed) this.#cancel((it) => it.owner === `${firm}/${name}`);
     for (const order of block.orders.filter((it) => !it.void)) {
       const owner = order.writer ? `${order.firm}/${order.writer.name}` : `${order.firm}`;
-      const [id, parsed] = [`${order.publisher}:${order.id}`, ORDER.exec(order.text ?? "")];
+      const parsed = ORDER.exec(order.text ?? "");
       if (order.text === "cancel all") {
         this.#cancel((it) => it.owner === owner);
-      } else if (parsed && !this.#ids.has(id)) {
-        this.#ids.set(id, block.end_ns);
+      } else if (parsed) {
         const taker = { name: `${order.publisher}:${order.sequence}`, owner, size: Number(parsed[2]) };
         trades.push(...this.#match(block.number, taker, parsed[1] === "buy", Number(parsed[3])));
       }

@@ -9,16 +9,14 @@ import sys
 import time
 from collections.abc import Iterator
 from contextlib import ExitStack
-from dataclasses import asdict, dataclass, field
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Self
 
 import evencast
 
 ORDER = re.compile(rb"(buy|sell) ([1-9]\d{0,8}) at ([1-9]\d{0,8})")
-# A publisher that has lost its disk can send a retried order twice. Its id shows that for this long.
-ID_MEMORY_NS = 600 * 10**9
-SNAPSHOT_EVERY_NS = 10**9
+SAVE_EVERY_S = 1
 NODE_START_S = 60
 ENGINE = "book"
 # The orders of such a member may be a thief's or a cheat's, or it can no longer cancel them.
@@ -57,15 +55,11 @@ class Book:
     places: int = 0
     bids: list[Resting] = field(default_factory=list)
     asks: list[Resting] = field(default_factory=list)
-    # When each recent id was first seen, the oldest first.
-    ids: dict[str, int] = field(default_factory=dict)
 
     def apply(self, block: evencast.Block) -> list[Trade]:
         """Price, then time. It knows orders such as `buy 10 at 99`, and `cancel all`."""
         if block.changes is None:
             raise RuntimeError("the node does not say who its members are")
-        while self.ids and self.ids[oldest := next(iter(self.ids))] < block.end_ns - ID_MEMORY_NS:
-            del self.ids[oldest]
         trades: list[Trade] = []
         for lapse in block.lapsed:
             self.cancel(f"{lapse.firm}/{lapse.name}")
@@ -73,11 +67,9 @@ class Book:
             if order.void:
                 continue
             owner = f"{order.firm}/{order.writer.name}" if order.writer else str(order.firm)
-            id = f"{order.publisher}:{order.id:x}"
             if order.data == b"cancel all":
                 self.cancel(owner)
-            elif id not in self.ids and (parsed := ORDER.fullmatch(order.data)):
-                self.ids[id] = block.end_ns
+            elif parsed := ORDER.fullmatch(order.data):
                 name, is_buy = f"{order.publisher}:{order.sequence}", parsed[1] == b"buy"
                 trades += self.match(block.number, name, owner, is_buy, int(parsed[2]), int(parsed[3]))
         for change in block.changes:
@@ -113,6 +105,8 @@ class Book:
     @classmethod
     def from_bytes(cls, data: bytes) -> Self:
         saved = json.loads(data)
+        # Earlier releases kept the recent ids.
+        saved.pop("ids", None)
         return cls(**saved | {side: [Resting(**it) for it in saved[side]] for side in ("bids", "asks")})
 
     def save(self, path: Path) -> None:
@@ -168,7 +162,7 @@ def main() -> None:
     parser.add_argument("--keep", type=Path, help="an archive's folder for the snapshots that it attests")
     parser.add_argument("--archive", help="with no snapshot, it starts from the newest attested one there")
     options = parser.parse_args()
-    book, saved_ns = Book.load(options.snapshot), 0
+    book, save_at = Book.load(options.snapshot), 0.0
     if options.archive and not book.next_block:
         restored = evencast.Snapshot.restore(ENGINE, options.archive)
         book = Book.from_bytes(restored.data) if restored else book
@@ -178,14 +172,14 @@ def main() -> None:
             attester = publisher and Attester(publisher, options.attest, options.keep)
             for block in tape:
                 end_before_ns = book.last_end_ns
-                trades = [asdict(trade) for trade in book.apply(block)]
+                trades = [vars(trade) for trade in book.apply(block)]
                 if attester:
                     attester.follow(book, block, end_before_ns)
                 # After a crash the blocks since the snapshot are printed again, with the same trades.
                 print(json.dumps({"block": block.number, "hash": block.hash, "trades": trades}), flush=True)
-                if block.end_ns >= saved_ns + SNAPSHOT_EVERY_NS:
+                if time.monotonic() >= save_at:
                     book.save(options.snapshot)
-                    saved_ns = block.end_ns
+                    save_at = time.monotonic() + SAVE_EVERY_S
     except evencast.TooOld as error:
         parser.exit(3, f"{error}: delete {options.snapshot}, and start with --archive\n")
 

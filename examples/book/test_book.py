@@ -9,8 +9,8 @@ import evencast
 from book import Book, Trade
 
 
-def block(number, texts, first=0, ids=None):
-    ids = ids or range(first, first + len(texts))
+def block(number, texts, first=0):
+    ids = range(first, first + len(texts))
     orders = [
         evencast.TapeOrder(0, first + place, id, 0, 0, False, text.encode())
         for place, (id, text) in enumerate(zip(ids, texts, strict=True))
@@ -40,11 +40,10 @@ def test_a_book_goes_on_from_a_snapshot_as_if_it_had_never_stopped(tmp_path):
     assert Book.load(path) == steady
 
 
-def test_an_order_that_is_sent_twice_trades_once():
+def test_a_snapshot_of_the_last_release_opens():
     book = Book()
-    book.apply(block(0, ["sell 5 at 100", "buy 1 at 100"], ids=[7, 8]))
-    assert book.apply(block(1, ["buy 1 at 100"], first=900, ids=[8])) == []
-    assert len(book.apply(block(2, ["buy 1 at 100"], first=901, ids=[9]))) == 1
+    book.apply(block(0, ["sell 5 at 100"]))
+    assert Book.from_bytes(book.to_bytes()[:-1] + b', "ids": {"0:0": 0}}') == book
 
 
 def test_void_orders_do_not_trade_and_a_lapse_cancels_only_that_writers_quotes():
