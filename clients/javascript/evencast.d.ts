@@ -79,6 +79,50 @@ export class Tape implements AsyncIterable<Block> {
   close(): void;
 }
 
+export interface Order extends Omit<TapeOrder, "time_ns" | "late" | "void"> {
+  type: "order";
+  arrived_ns: bigint;
+  arrival: "on_time" | "late" | "repaired" | "replayed";
+  /** Skip it, unless you have undone its first copy. */
+  repeat?: true;
+  /** It was held up beyond its expiry. Only the tape says whether it counts. */
+  expired?: true;
+}
+
+/** docs/trading.md says what each means. */
+export type SubscriberEvent =
+  | Order
+  | { type: "abandoned" | "superseded" | "gap"; publisher: number; from: bigint; to: bigint }
+  | { type: "restart"; publisher: number; next: bigint }
+  | { type: "key_replaced"; publisher: number; next: bigint; roster: number }
+  | { type: "ahead"; publisher: number; next: bigint; reached: bigint }
+  | { type: "fork"; publisher: number; equivocated: boolean; proof: string }
+  | { type: "silent"; publisher: number; quiet_ms: number }
+  | { type: "health"; refusal: string | null; fairness: string; caught_up: boolean; cut_off: boolean; confirming: boolean }
+  | { type: "live" }
+  | { type: "disconnected"; detail: string };
+
+export interface SubscriberOptions extends Options {
+  /** `"now"`, which is the default, `"beginning"`, or what an earlier subscriber's `save` gave. */
+  start?: string;
+  /** The node sends only the orders that begin with one of these. */
+  prefixes?: string[];
+}
+
+/** Each order at its instant, before it is confirmed, and once, across lost connections. */
+export class Subscriber implements AsyncIterable<SubscriberEvent> {
+  private constructor();
+  /** Resolves once the node has fixed where it starts. Only this first connection is not retried. */
+  static connect(urls: string | string[], options?: SubscriberOptions): Promise<Subscriber>;
+  /** It ends once the subscriber is closed. Leaving the loop loses nothing, and does not close it. */
+  [Symbol.asyncIterator](): AsyncIterator<SubscriberEvent>;
+  /** The orders alone, with no repeats. This hides abandonments, gaps and all other news. */
+  orders(): AsyncIterable<Order>;
+  /** A `start` that goes on after the last event that you were given, at any node. */
+  save(): string;
+  close(): void;
+}
+
 export interface WriterOptions extends Options {
   /** The default is 1000. It lapses if the event loop is blocked for so long. */
   leaseMs?: number;

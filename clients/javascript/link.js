@@ -5,9 +5,11 @@
 
 // A WebSocket cannot be paused. Past this much unread text it is closed, and opened again once that has been read.
 const MOST_UNREAD = 64 << 20;
-const PASSING = ["slow_reader", "shutting_down", "full"];
+const PASSING = ["slow_reader", "shutting_down", "full", "diverged"];
 // A string is matched whole, so no digits inside one are ever taken for a number.
 const STRING_OR_LONG_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|(-?\d{16,})/g;
+
+export const RETRY_MS = 250;
 
 export class Rejected extends Error {}
 
@@ -19,6 +21,8 @@ export class Link {
   #unread = [];
   #unreadLength = 0;
   #isOver = false;
+  /** The last message, as the node wrote it. */
+  text = "";
   /** @type {(value?: unknown) => void} */
   #wake = () => {};
 
@@ -55,6 +59,7 @@ export class Link {
       throw new Error(this.#isOver ? causes : `the node has said nothing for ${limitMs} ms`);
     }
     this.#unreadLength -= text.length;
+    this.text = text;
     const message = JSON.parse(text.replace(STRING_OR_LONG_NUMBER, (all, digits) => (digits ? `"${digits}"` : all)));
     if (message.type === "invalid") throw new Rejected(`the node does not take the request: ${message.detail}`);
     if (message.type === "closed") {
@@ -88,6 +93,18 @@ export function checked(urls) {
   return list;
 }
 
+/**
+ * The requests that ask for only some orders.
+ * @param {string[]} prefixes @param {bigint} [sinceNs]
+ */
+export function select(prefixes = [], sinceNs) {
+  if (!Array.isArray(prefixes) || !prefixes.every((it) => typeof it === "string")) {
+    throw new TypeError("prefixes is an array of strings");
+  }
+  const since = sinceNs === undefined ? "" : `"since_ns":${sinceNs},`;
+  return since || prefixes.length ? [`{"type":"select",${since}"prefixes":${JSON.stringify(prefixes)}}`] : [];
+}
+
 /** @param {number} ms */
 export const pause = (ms) => new Promise((wake) => setTimeout(wake, ms));
 
@@ -95,7 +112,7 @@ export const pause = (ms) => new Promise((wake) => setTimeout(wake, ms));
 export function order({ base64, ...it }) {
   it.bytes = base64 === undefined ? encoder.encode(it.text) : Uint8Array.from(atob(base64), (it) => it.charCodeAt(0));
   if (it.writer) exact(it.writer, "number", "turn", "since");
-  return exact(it, "sequence", "instant_ns", "time_ns", "expires_ns");
+  return exact(it, "sequence", "instant_ns", "arrived_ns", "time_ns", "expires_ns");
 }
 
 /** @param {Message} object @param {string[]} fields */

@@ -1,8 +1,7 @@
 /** @import * as Api from "./evencast.js" */
 /** @import { Message } from "./link.js" */
-import { Link, Rejected, checked, exact, order, pause } from "./link.js";
+import { Link, Rejected, RETRY_MS, checked, exact, order, pause, select } from "./link.js";
 
-const RETRY_MS = 250;
 // Even an idle tape has a block for each heartbeat, so after so many the next node is tried.
 const MOST_IDLE_BEATS = 3;
 
@@ -77,10 +76,9 @@ export class Tape {
   }
 
   async #open() {
-    const { since_ns, prefixes = [] } = this.#options;
-    const since = this.#next === undefined && since_ns !== undefined ? `"since_ns":${since_ns},` : "";
-    const select = `{"type":"select",${since}"prefixes":${JSON.stringify(prefixes)}}`;
-    const requests = [...(since || prefixes.length ? [select] : []), JSON.stringify({ type: "tape", from: this.#next })];
+    const { since_ns, prefixes } = this.#options;
+    const selection = select(prefixes, this.#next === undefined ? since_ns : undefined);
+    const requests = [...selection, JSON.stringify({ type: "tape", from: this.#next })];
     const link = (this.#link = new Link(this.#urls[this.#at], requests, this.#options));
     this.#next = Number((await this.#awaitMessage(link, "taping")).next);
     return link;
@@ -133,13 +131,10 @@ export class Tape {
 }
 
 /** @param {Api.TapeOptions} options */
-function check({ start, since_ns, prefixes = [] }) {
+function check({ start, since_ns }) {
   if (start !== undefined && !(Number.isSafeInteger(start) && start >= 0)) throw new TypeError("start is a block's number");
   if (since_ns !== undefined && (typeof since_ns !== "bigint" || since_ns < 0n || start !== undefined)) {
     throw new TypeError("since_ns is a bigint of nanoseconds since 1970, and takes the place of start");
-  }
-  if (!Array.isArray(prefixes) || !prefixes.every((it) => typeof it === "string")) {
-    throw new TypeError("prefixes is an array of strings");
   }
 }
 

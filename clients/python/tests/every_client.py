@@ -1,4 +1,4 @@
-"""The four ways to trade, behind one face. Each tells of outcomes and events in the WebSocket's form."""
+"""The five ways to trade, behind one face. Each tells of outcomes and events in the WebSocket's form."""
 
 import dataclasses
 import json
@@ -11,7 +11,7 @@ from contextlib import ExitStack, contextmanager, suppress
 from itertools import takewhile
 
 from test_other_interfaces import hear
-from venue import PATIENCE_S
+from venue import PATIENCE_S, ROOT
 from websockets.exceptions import InvalidStatus
 from websockets.sync.client import connect
 
@@ -19,6 +19,7 @@ import evencast
 
 # The Rust library's example `one_step`, which CI always names.
 RUST_CLIENT = os.environ.get("EVENCAST_RUST_CLIENT")
+NODE = ["node", "--no-warnings", "--experimental-websocket", "--input-type=module", "-e"]
 
 
 class TurnedAway(Exception):
@@ -214,4 +215,38 @@ class WebSocket(Client):
         return sorted({self.turns.get(copy, copy): text for copy, text in self.used.items()}.values())
 
 
-KINDS = [Python, Commands, WebSocket, *([Rust] if RUST_CLIENT else [])]
+class JavaScript(WebSocket):
+    """The library reads. It has no publisher but its writer, so the orders go as a plain WebSocket's do."""
+
+    READ = """
+    import { Subscriber } from "%s/clients/javascript/evencast.js";
+    import fs from "node:fs";
+    const [urls, file, token] = process.argv.slice(1);
+    const start = fs.existsSync(file) ? fs.readFileSync(file, "utf8") : "beginning";
+    const subscriber = await Subscriber.connect(urls.split(","), { start, token });
+    for await (const { bytes, ...it } of subscriber) {
+      if (it.type === "live") subscriber.close();
+      else console.log(JSON.stringify(it, (_, it) => (typeof it === "bigint" ? `#${it}#` : it)));
+    }
+    fs.writeFileSync(file, subscriber.save());
+    """
+    read = Client.read
+
+    def events(self, node):
+        endpoints = [self.venue.tcp(node)] if isinstance(node, int) else node
+        urls = [f"wss://{it[4:]}" if it.startswith("tls:") else f"ws://{it}" for it in endpoints]
+        token = self.token_file.read_text() if self.token_file else ""
+        command = [*NODE, self.READ % ROOT, ",".join(urls), self.cursor, token]
+        environment = os.environ | ({"NODE_EXTRA_CA_CERTS": str(self.ca_file)} if token else {})
+        done = subprocess.run(
+            command, capture_output=True, text=True, timeout=2 * PATIENCE_S, env=environment
+        )
+        if diverged := re.search(r"diverged: .* of node (\d+)", done.stderr):
+            raise evencast.Diverged(int(diverged[1]))
+        if done.returncode:
+            assert re.search("forbidden|refuses this token", done.stderr), done.stderr
+            raise TurnedAway
+        return [json.loads(re.sub(r'"#(\d+)#"', r"\1", it)) for it in done.stdout.splitlines()]
+
+
+KINDS = [Python, Commands, WebSocket, JavaScript, *([Rust] if RUST_CLIENT else [])]

@@ -1,4 +1,4 @@
-"""One set of cases, through both libraries, the commands and a plain WebSocket. The tape is the judge."""
+"""One set of cases, through each library, the commands and a plain WebSocket. The tape is the judge."""
 
 import json
 from concurrent.futures import ThreadPoolExecutor

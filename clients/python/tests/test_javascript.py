@@ -14,6 +14,7 @@ from pathlib import Path
 from urllib.request import urlopen
 
 import pytest
+from every_client import NODE
 from secure import wait_until
 from test_engines import BOOK, read_until
 from venue import PATIENCE_S, Venue
@@ -24,7 +25,7 @@ from evencast import Publisher, Tape, TapeOrder, Writer
 
 ROOT = Path(__file__).parents[3]
 IMPORTS = f"""
-import {{ Tape, Writer }} from "{ROOT}/clients/javascript/evencast.js";
+import {{ Subscriber, Tape, Writer }} from "{ROOT}/clients/javascript/evencast.js";
 import {{ Book }} from "{ROOT}/examples/book/book.js";
 const [urls, token] = [process.argv[1].split(","), process.argv[2]];
 const print = (it) => console.log(JSON.stringify(it, (_, it) => (typeof it === "bigint" ? `${{it}}` : it)));
@@ -89,15 +90,7 @@ next.close();
 
 
 def run_node(script: str, *arguments: str) -> "subprocess.Popen[str]":
-    command = [
-        "node",
-        "--no-warnings",
-        "--experimental-websocket",
-        "--input-type=module",
-        "-e",
-        IMPORTS + script,
-    ]
-    return subprocess.Popen([*command, *arguments], stdout=subprocess.PIPE, text=True)
+    return subprocess.Popen([*NODE, IMPORTS + script, *arguments], stdout=subprocess.PIPE, text=True)
 
 
 def with_token(venue: Venue, origin: str = "https://desk.example") -> str:
@@ -195,7 +188,7 @@ def test_its_writer_tells_each_outcome_as_the_tape_has_it_and_the_readme_runs() 
         with run_node(IS_REFUSED_AND_FENCED, url, token) as program:
             told = [json.loads(it) for it in program.stdout or ()]
         with run_node(example, url, token) as program:
-            assert program.communicate()[0] == "sell 5 at 101\n"
+            assert program.communicate()[0] == "sell 5 at 101\n" * 2
         with Tape(venue.unix(0), start=0, credential=token) as tape:
             blocks = read_until(tape, lambda it: b"end" in [order.data for order in it.orders])
             counted = [it.data for block in blocks for it in block.orders if it.data and not it.void]

@@ -1,7 +1,7 @@
 """A subscriber with no library is shown two copies of a writer's order, and the first is abandoned."""
 
 import pytest
-from every_client import Python, WebSocket
+from every_client import JavaScript, Python, WebSocket
 from secure import wait_until
 from test_every_client import accept, open_writer, start_again, taped
 from test_other_interfaces import stream
@@ -24,7 +24,7 @@ def held():
     venue.run("venue clerks node-2 node-3")
     venue.name_firm(0, 1)
     with venue:
-        clients, number = [it(venue) for it in (OldManual, WebSocket, Python)], open_writer(venue)
+        clients, number = [it(venue) for it in (OldManual, WebSocket, Python, JavaScript)], open_writer(venue)
 
         def read_up_to(text, node, shown=clients):
             for client in shown:
@@ -47,7 +47,7 @@ def held():
         return before, read_up_to("end", 3)
 
 
-@pytest.mark.parametrize("kind", [OldManual, WebSocket, Python])
+@pytest.mark.parametrize("kind", [OldManual, WebSocket, Python, JavaScript])
 def test_it_keeps_an_order_that_is_confirmed_through_another_node(held, kind):
     before, after = held
     assert "the writer's" in before[kind]

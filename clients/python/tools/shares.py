@@ -73,7 +73,8 @@ def run(binary: Path, commands: list[str], receivers: int, order_bytes: int, rat
             venue.await_ready(node)
         for node in *WIDE, NARROW:
             lines = stack.enter_context(subprocess.Popen(["yes", "x" * order_bytes], stdout=subprocess.PIPE))
-            words = f"publish --api {venue.unix(node)} --rate {rate} --fail-fast --credential-file flood.token".split()
+            words = f"publish --api {venue.unix(node)} --rate {rate} --fail-fast".split()
+            words += ["--credential-file", "flood.token"]
             out = subprocess.DEVNULL
             flooder = subprocess.Popen(
                 [venue.binary, *words], cwd=venue.directory, stdin=lines.stdout, stdout=out, stderr=out

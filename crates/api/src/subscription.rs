@@ -18,6 +18,7 @@ use crate::history::Checks;
 use crate::holders::Holders;
 use crate::silence::Told;
 use crate::sources::Sources;
+use crate::tailoring::Tailoring;
 use crate::wire::Wire;
 use crate::withheld::Withheld;
 use crate::writer_facts::WriterFacts;
@@ -45,6 +46,9 @@ pub struct Subscription {
     is_held: bool,
     /// A tick has come during the replay. That may mean a look into every chain, so it is left to the next `feed`.
     owes_finality: bool,
+    pub began_at: Positions,
+    /// With this, it must be kept off every path that writes frames to the client directly.
+    pub tailoring: Option<Box<Tailoring>>,
 }
 
 impl Subscription {
@@ -135,19 +139,25 @@ impl Subscription {
             level_at,
             is_held: false,
             owes_finality: false,
+            began_at: cursor,
+            tailoring: None,
         };
         subscription.settle_doubts();
         subscription
     }
 
     pub fn is_caught_up(&self) -> bool {
-        self.level_at.is_some() && self.has_read_all() && self.diverged.is_none()
+        self.level_at.is_some() && self.has_read_all() && self.diverged.is_none() && !self.owes_tick()
+    }
+
+    fn owes_tick(&self) -> bool {
+        self.tailoring.as_ref().is_some_and(|it| it.has_ticked)
     }
 
     /// If it has all that the log has, its next `feed` shows these, which the log is about to get.
     pub fn take_ahead(&mut self, records: &[Record]) -> bool {
         let is_level = self.is_caught_up() && self.records.is_empty() && !self.checks.has_unread();
-        let takes = is_level && self.tail.take_ahead(records);
+        let takes = is_level && self.tailoring.is_none() && self.tail.take_ahead(records);
         if takes {
             self.records.extend_from_slice(records);
         }
@@ -175,6 +185,7 @@ impl Subscription {
     /// Whether it is live, at most `most_bytes` behind, and needs no disk for its next `feed`.
     pub fn is_at_hand(&self, most_bytes: u64) -> bool {
         self.level_at.is_some()
+            && self.tailoring.is_none()
             && self.tail.behind_bytes() <= most_bytes
             && self.tail.is_in_memory()
             && !self.withheld.is_due()
@@ -261,6 +272,11 @@ impl Subscription {
 
     /// Encodes one read's worth of the log.
     pub fn feed(&mut self, wire: &mut Wire, now: Instant, tally: &Tally) -> Result<(), CloseReason> {
+        if let Some(mut tailoring) = self.tailoring.take() {
+            let outcome = tailoring.feed(self, now, wire);
+            self.tailoring = Some(tailoring);
+            return outcome;
+        }
         if let Some(publisher) = self.diverged {
             return Err(CloseReason::Diverged { publisher });
         }
@@ -329,7 +345,9 @@ impl Subscription {
             };
             match record {
                 _ if is_replay => self.feed.replay_sifted(&record, |event| emit(wire, event)),
-                Record::Batch { batch, arrived, arrival } if self.feed.pass_whole(batch.header()) => {
+                Record::Batch { batch, arrived, arrival }
+                    if !wire.is_catching() && self.feed.pass_whole(batch.header()) =>
+                {
                     shared_orders += u64::from(batch.header().count);
                     self.encoded.send(wire, batch, arrived, arrival, |it| self.writer_facts.complete(it));
                 }
@@ -365,6 +383,12 @@ impl Subscription {
 
     /// Tells of final orders and silent publishers. Returns since when a live subscriber has been behind, if it is.
     pub fn handle_tick(&mut self, wire: &mut Wire, context: &Context) -> Option<Instant> {
+        if let Some(mut tailoring) = self.tailoring.take() {
+            let behind_since = self.handle_tick(&mut tailoring.caught, context);
+            tailoring.handle_tick(context.health);
+            self.tailoring = Some(tailoring);
+            return behind_since;
+        }
         self.is_held = false;
         if !self.is_live() {
             self.owes_finality = true;

@@ -62,6 +62,8 @@ pub struct Wire {
     pub takes_columns: bool,
     /// What the client is told the time by, if it has asked for that.
     pub steady: Option<SteadyClock>,
+    /// It keeps what is sent, and encodes nothing.
+    caught: Option<Vec<Message>>,
 }
 
 struct WebSocket {
@@ -70,6 +72,18 @@ struct WebSocket {
 }
 
 impl Wire {
+    pub fn catching() -> Self {
+        Self { caught: Some(Vec::new()), ..Self::default() }
+    }
+
+    pub fn is_catching(&self) -> bool {
+        self.caught.is_some()
+    }
+
+    pub fn take_caught(&mut self) -> Vec<Message> {
+        self.caught.as_mut().map(std::mem::take).unwrap_or_default()
+    }
+
     pub fn upgrade(&mut self) {
         let config = WebSocketConfig::default()
             .read_buffer_size(8 * 1024)
@@ -139,6 +153,9 @@ impl Wire {
     }
 
     pub fn send(&mut self, message: &Message) {
+        if let Some(caught) = &mut self.caught {
+            return caught.push(message.clone());
+        }
         let output = &mut self.buffers.output;
         let Some(websocket) = &mut self.websocket else {
             return match message {

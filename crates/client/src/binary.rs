@@ -170,7 +170,7 @@ pub fn encode_request(request: &Request, out: &mut Vec<u8>) {
         }),
         Request::Steady => frame(out, kind::STEADY, |_| {}),
         Request::Copies { unknown } => frame(out, kind::COPIES, |out| put_positions(out, unknown)),
-        Request::Columns => {}
+        Request::Columns | Request::Bookmark { .. } => {}
         Request::Select(selection) => frame(out, kind::SELECT, |out| selection.encode(out)),
         Request::Tape { from } => {
             frame(out, kind::TAPE, |out| from.iter().for_each(|it| out.put_u64_le(*it)))
@@ -263,6 +263,7 @@ pub fn encode_message(message: &Message, out: &mut Vec<u8>) {
             out.put_u16_le(firm.0);
             out.put_u16_le(*auction_ms);
         }),
+        Message::Bookmark { .. } => {}
         Message::Subscribed { cursor } => frame(out, kind::SUBSCRIBED, |out| put_positions(out, cursor)),
         Message::Final { cursor } => frame(out, kind::FINAL, |out| put_positions(out, cursor)),
         Message::Time { asked, time } => frame(out, kind::TIME, |out| {

@@ -42,9 +42,11 @@ pub enum DecodeError {
     #[error("a message of the type `writer` takes a `name`, and `firm` and `from` together or not at all")]
     Writer,
     #[error(
-        "`since_ns` and `prefixes` go in a message of the type `select`, which takes nothing else and comes before `tape`"
+        "`since_ns` and `prefixes` go in a message of the type `select`, which takes nothing else and comes before `tape` or `subscribe`"
     )]
     Select,
+    #[error("`bookmark` takes `text`, and nothing else")]
+    Bookmark,
     #[error(transparent)]
     Prefixes(#[from] crate::PrefixesError),
 }
@@ -108,6 +110,7 @@ enum Type {
     History,
     Steady,
     Copies,
+    Bookmark,
     Columns,
     Select,
     Tape,
@@ -235,6 +238,10 @@ pub fn decode_request(text: &str) -> Result<Request, DecodeError> {
         Fields { r#type: Type::Copies, cursor, .. } => {
             Ok(Request::Copies { unknown: cursor.map(positions).unwrap_or_default() })
         }
+        Fields { r#type: Type::Bookmark, text, id: None, base64: None, from: None, cursor: None, .. } => {
+            Ok(Request::Bookmark { text: text.unwrap_or_default() })
+        }
+        Fields { r#type: Type::Bookmark, .. } => Err(DecodeError::Bookmark),
         Fields { r#type: Type::Columns, .. } => Ok(Request::Columns),
         Fields { r#type: Type::Publish, id: Some(id), text, base64, from: None, cursor: None, .. } => {
             let order = match (text, base64) {

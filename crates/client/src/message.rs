@@ -43,6 +43,11 @@ pub enum Request {
     Copies {
         unknown: Positions,
     },
+    /// For the WebSocket only. The node is to keep the cursor of the next `Subscribe`, and to send [`Message::Bookmark`].
+    /// The texts of all these together say where it resumes, unless they are empty.
+    Bookmark {
+        text: String,
+    },
     /// With no positions, from now. A publisher that they leave out is read from the beginning.
     Subscribe {
         from: Option<Positions>,
@@ -52,7 +57,7 @@ pub enum Request {
     Steady,
     /// Blocks are to come by columns, as they always do on the binary stream.
     Columns,
-    /// The next `Tape` reads only this.
+    /// The next `Tape` or `Subscribe` reads only this.
     Select(crate::Selection),
     /// Reads the tape from this block, or else from the next.
     Tape {
@@ -175,6 +180,10 @@ pub enum Message {
     /// Where the subscription starts.
     Subscribed {
         cursor: Positions,
+    },
+    /// A saved cursor. With a line for each later event, it resumes the subscription at any node.
+    Bookmark {
+        text: String,
     },
     /// Of the orders that the subscriber has been shown, those before these positions are on the tape.
     Final {

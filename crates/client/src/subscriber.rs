@@ -7,7 +7,10 @@ use evencast_types::NodeId;
 
 use crate::endpoints::{Endpoints, Fitness, Found, Need};
 use crate::node_clock::{NodeClock, SteadyClock};
-use crate::{CloseReason, Connection, Cursor, Error, Event, Message, Positions, Request, Target, Welcome};
+use crate::{
+    CloseReason, Connection, Cursor, Error, Event, Message, Positions, Prefixes, Request, Selection, Target,
+    Welcome,
+};
 
 #[derive(Clone, Debug)]
 pub enum Start {
@@ -22,6 +25,7 @@ pub enum Start {
 pub struct Subscriber {
     endpoints: Endpoints,
     cursor: Cursor,
+    prefixes: Prefixes,
     clock: NodeClock,
     own_clock: SteadyClock,
     /// Events that came before the subscription was answered, or that the cursor has made.
@@ -34,6 +38,11 @@ impl Subscriber {
     /// Returns once the node has fixed where the subscription starts. Only this first connection is
     /// not retried.
     pub async fn connect(target: Target, start: Start) -> Result<Self, Error> {
+        Self::select(target, start, Prefixes::default()).await
+    }
+
+    /// The same, with only the orders that begin with one of the `prefixes`. The node leaves out the rest.
+    pub async fn select(target: Target, start: Start, prefixes: Prefixes) -> Result<Self, Error> {
         let (began, mut endpoints) = (Instant::now(), Endpoints::new(&target, Need::Node));
         let cursor = match start {
             Start::Now => None,
@@ -44,6 +53,7 @@ impl Subscriber {
             let (mut connection, welcome) = endpoints.find(Fitness::Unfit).await?;
             let (greeted, mut clock, mut own_clock) =
                 (Instant::now(), NodeClock::default(), SteadyClock::default());
+            select(&mut connection, &prefixes);
             let (positions, early) =
                 match begin(&mut connection, &welcome, cursor.as_ref(), &mut clock, &mut own_clock).await {
                     Ok(begun) => begun,
@@ -63,6 +73,7 @@ impl Subscriber {
             return Ok(Self {
                 endpoints,
                 cursor,
+                prefixes,
                 clock,
                 own_clock,
                 queued,
@@ -105,7 +116,9 @@ impl Subscriber {
                     if matches!(event, Event::Live) {
                         self.endpoints.handle_service();
                     }
-                    if !self.cursor.admit(&mut event) {
+                    if !self.cursor.admit(&mut event)
+                        || matches!(&event, Event::Order(stub) if !self.prefixes.select(&stub.bytes))
+                    {
                         continue;
                     }
                     let now = self.own_clock.now();
@@ -175,6 +188,7 @@ impl Subscriber {
         self.clock.handle_reconnection();
         connection.send(&Request::Steady);
         connection.send(&Request::AskTime { asked: self.own_clock.now() });
+        select(&mut connection, &self.prefixes);
         subscribe(&mut connection, &welcome, Some(&self.cursor));
         self.connection = Some(connection);
     }
@@ -219,6 +233,12 @@ async fn begin(
             }
             _ => {}
         }
+    }
+}
+
+fn select(connection: &mut Connection, prefixes: &Prefixes) {
+    if !prefixes.is_empty() {
+        connection.send(&Request::Select(Selection { since: None, prefixes: prefixes.clone() }));
     }
 }
 

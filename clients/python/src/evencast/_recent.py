@@ -27,7 +27,7 @@ def split(marks: bytes | bytearray) -> Iterator[bytes]:
 
 @dataclass(slots=True)
 class Stretch:
-    """Orders with consecutive numbers, whose instants are in one second."""
+    """Orders with consecutive numbers, whose instants are in one second. A filter leaves marks of zeros."""
 
     first: int
     second: int
@@ -46,10 +46,10 @@ class Recent:
         stretches, second = self.stretches, order.instant_ns // 1_000_000_000
         if stretches:
             last = stretches[-1]
-            count = len(last.marks) // MARK_BYTES
+            count, place = len(last.marks) // MARK_BYTES, order.sequence - last.first
             # A batch's instant can be a little before that of the batch before.
-            if 0 <= last.second - second <= 1 and order.sequence - last.first == count < _MAX_STRETCH_ORDERS:
-                last.marks += mark
+            if 0 <= last.second - second <= 1 and count <= place < _MAX_STRETCH_ORDERS:
+                last.marks += mark if place == count else bytes((place - count) * MARK_BYTES) + mark
                 return
         spare = sum(len(stretch.marks) for stretch in stretches) - MAX_UNCONFIRMED * MARK_BYTES
         while stretches and len(stretches[0].marks) <= spare:

@@ -2,7 +2,7 @@
 
 import time
 from collections import deque
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Any, Literal, Self
 
 from . import _wire
@@ -23,6 +23,7 @@ class Subscriber:
 
     A lost connection is told as `Disconnected`, and then made again for as long as that takes. Only the
     first connection is not retried. `start` may be what an earlier subscriber's `save` returned, on any node.
+    With `prefixes`, the node sends only the orders that begin with one of them.
 
     An exception from a signal's handler loses no event, and a forked child makes its own connection.
     """
@@ -32,6 +33,7 @@ class Subscriber:
         endpoint: Endpoints = None,
         *,
         start: Literal["now", "beginning"] | Mapping[str, Any] = "now",
+        prefixes: Iterable[bytes] = (),
         credential: str | None = None,
         ca_file: CaFile = None,
         silence_limit_s: float = 3.0,
@@ -39,7 +41,9 @@ class Subscriber:
         if isinstance(start, str) and start not in ("now", "beginning"):
             raise ValueError(f"start is 'now', 'beginning' or a cursor, not {start!r}")
         self._cursor = Cursor({} if isinstance(start, str) else start)
-        request = _wire.subscribe(None if start == "now" else self._cursor.positions)
+        self._prefixes = _wire.checked_prefixes(prefixes)
+        request = _wire.select(None, self._prefixes)
+        request += _wire.subscribe(None if start == "now" else self._cursor.positions)
         self._nodes = Nodes(Target(endpoint, credential, silence_limit_s, ca_file))
         self._is_closed = self._is_receiving = self._wants_time = False
         # The events that the cursor has made of the node's `Abandoned`.
@@ -132,7 +136,9 @@ class Subscriber:
                 event = link.messages[0]
                 if isinstance(event, Order):
                     self._clock.judge(self._now_ns(), event)
-                    is_news = self._cursor.admit_order(event)
+                    # The node sends stubs of some of the others, for the cursor's sake.
+                    is_wanted = not self._prefixes or event.data.startswith(self._prefixes)
+                    is_news = self._cursor.admit_order(event) and is_wanted
                 elif isinstance(event, Abandoned):
                     self._withdraw(event)
                     del link.messages[0]
@@ -222,7 +228,7 @@ class Subscriber:
             self._clock.handle_reconnection()
             history = _wire.history(connection.welcome.venue, self._cursor.last)
             connection.output += _wire.steady() + _wire.ask_time(self._now_ns())
-            connection.output += _wire.copies(self._cursor.unknown())
+            connection.output += _wire.copies(self._cursor.unknown()) + _wire.select(None, self._prefixes)
             connection.output += history + _wire.subscribe(self._cursor.positions)
             self._link = connection
 

@@ -48,11 +48,7 @@ class Tape:
             raise ValueError(f"start is a block's number, not {start!r}")
         if since_ns is not None and (start is not None or not 0 <= since_ns < 2**63):
             raise ValueError("since_ns is nanoseconds since 1970, and takes the place of start")
-        self._prefixes = list(prefixes)
-        if len(self._prefixes) > 1024 or not all(
-            type(it) is bytes and 0 < len(it) < 256 for it in self._prefixes
-        ):
-            raise ValueError("prefixes is a list of up to 1024 `bytes`, each 1 to 255 long")
+        self._prefixes = _wire.checked_prefixes(prefixes)
         self._nodes = Nodes(Target(endpoint, credential, silence_limit_s, ca_file), takes_archives=True)
         self._idle_beats = 0
         self._parent, self._is_closed = parent, False

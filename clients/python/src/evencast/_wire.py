@@ -1,7 +1,7 @@
 """The binary stream's frames."""
 
 import struct
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from typing import TypeAlias
 
@@ -205,7 +205,14 @@ def tape(start: int | None) -> bytes:
     return _frame(_TAPE, b"" if start is None else start.to_bytes(8, "little"))
 
 
-def select(since_ns: int | None, prefixes: list[bytes]) -> bytes:
+def checked_prefixes(prefixes: Iterable[bytes]) -> tuple[bytes, ...]:
+    checked = tuple(prefixes)
+    if len(checked) > 1024 or not all(type(it) is bytes and 0 < len(it) < 256 for it in checked):
+        raise ValueError("prefixes is a list of up to 1024 `bytes`, each 1 to 255 long")
+    return checked
+
+
+def select(since_ns: int | None, prefixes: tuple[bytes, ...]) -> bytes:
     if since_ns is None and not prefixes:
         return b""
     since = 2**64 - 1 if since_ns is None else since_ns

@@ -73,12 +73,15 @@ impl<T: Send + 'static> Lendable<T> {
 
 impl Connection {
     pub(super) fn open_subscription(&mut self, context: &mut Context) {
-        let Some(from) = self.wanted_start.take_if(|_| !context.may_lack_rosters) else { return };
+        if context.may_lack_rosters || !std::mem::take(&mut self.wants_subscription) {
+            return;
+        }
         context.silences.listen(context.now, true);
-        let (history, unknown) = (std::mem::take(&mut self.history), self.unknown.take());
-        let (sources, mut wire) = (Sources::of(context), self.wire.twin());
+        let (wishes, mut wire) = (std::mem::take(&mut self.wishes), self.wire.twin());
+        let node = (Sources::of(context), context.welcome.venue.clone());
         self.subscription.loan = Some(context.pool.lend(Urgency::Live, move || {
-            (Subscription::open(from, history, unknown, &sources, &mut wire), wire.buffers.output, Ok(()))
+            let (subscription, outcome) = crate::tailoring::open(wishes, node, &mut wire);
+            (subscription, wire.buffers.output, outcome)
         }));
         (self.is_subscribing, context.subscribers_changed) = (true, true);
     }
@@ -94,7 +97,7 @@ impl Connection {
 
     pub(super) fn end_feeds(&mut self, context: &mut Context) {
         let was_subscribed = std::mem::take(&mut self.subscription).exists();
-        context.subscribers_changed |= was_subscribed || self.wanted_start.take().is_some();
+        context.subscribers_changed |= was_subscribed || std::mem::take(&mut self.wants_subscription);
         self.tape = Lendable::default();
     }
 

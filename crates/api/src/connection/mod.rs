@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
-use evencast_client::{CloseReason, Event, Health, History, Message, Positions, Refusal};
+use evencast_client::{CloseReason, Event, Health, Message, Refusal};
 use evencast_types::{NodeId, WriterName};
 use mio::unix::SourceFd;
 use mio::{Interest, Token};
@@ -24,6 +24,7 @@ use crate::mail::{Answer, Query, Question};
 use crate::socket::Stream;
 use crate::steady::SteadyClock;
 use crate::subscription::Subscription;
+use crate::tailoring::Wishes;
 use crate::tape::{Proving, Reading};
 use crate::wire::Wire;
 use feeds::{Lendable, MissedTicks};
@@ -88,10 +89,9 @@ pub struct Connection {
     was_invalid: bool,
     was_refused: Arc<AtomicBool>,
     /// For the subscription.
-    history: History,
-    unknown: Option<Positions>,
-    /// Where a subscription is to start, until it can.
-    wanted_start: Option<Option<Positions>>,
+    wishes: Wishes,
+    /// It has been asked for, and cannot start yet.
+    wants_subscription: bool,
     subscription: Lendable<Subscription>,
     /// The subscription's start is being fixed. Later requests wait, so that an order of theirs comes after it.
     is_subscribing: bool,
@@ -100,7 +100,7 @@ pub struct Connection {
     writer: Option<(NodeId, WriterName)>,
     proof: Lendable<Proving>,
     missed_ticks: MissedTicks,
-    /// What the reading of the tape is to have, until it begins.
+    /// What the next subscription or reading of the tape is to have, until it begins.
     selection: evencast_client::Selection,
     /// What a writer was last told of the node's firm.
     firm: Option<(NodeId, u16)>,
@@ -128,9 +128,8 @@ impl Connection {
             stale_until: None,
             was_invalid: false,
             was_refused: Arc::default(),
-            history: History::default(),
-            unknown: None,
-            wanted_start: None,
+            wishes: Wishes::default(),
+            wants_subscription: false,
             subscription: Lendable::default(),
             is_subscribing: false,
             tape: Lendable::default(),
@@ -165,7 +164,7 @@ impl Connection {
     }
 
     pub fn is_subscribed(&self) -> bool {
-        self.subscription.exists() || (self.wanted_start.is_some() && self.is_streaming())
+        self.subscription.exists() || (self.wants_subscription && self.is_streaming())
     }
 
     /// Called on the core thread or a writer. True if the server's thread must take over.

@@ -12,6 +12,7 @@ use evencast_types::{MAX_ORDER_BYTES, OrderId, Refusal, Sequence};
 use super::{Connection, Input, NextOrder, Phase};
 use crate::access::Reach;
 use crate::context::Context;
+use crate::guide::MOST_BOOKMARK_BYTES;
 use crate::http::{self, Route};
 use crate::mail::{Query, Question, SUBMISSIONS_PER_TURN, Submission};
 use crate::old_orders::Finding;
@@ -249,9 +250,10 @@ impl Connection {
                 self.close(CloseReason::OtherVenue, context);
             }
             (Incoming::Request(Request::History(history)), _) => {
-                (self.history, self.wire.takes_hashes) = (history, true);
+                (self.wishes.history, self.wire.takes_hashes) = (history, true);
             }
-            (Incoming::Request(Request::Copies { unknown }), _) => self.unknown = Some(unknown),
+            (Incoming::Request(Request::Copies { unknown }), _) => self.wishes.unknown = Some(unknown),
+            (Incoming::Request(Request::Bookmark { text }), _) => self.add_to_bookmark(&text, context),
             (Incoming::Request(Request::Select(_)), _) if self.tape.exists() => {
                 self.reject("`select` comes before `tape`", context)
             }
@@ -422,8 +424,31 @@ impl Connection {
         if self.is_subscribed() {
             return self.reject("a connection holds one subscription", context);
         }
-        self.wanted_start = Some(from);
+        if self.selection.since.is_some() {
+            return self
+                .reject("`since_ns` goes with `tape`, and a subscription takes only `prefixes`", context);
+        }
+        if from.is_some() && self.wishes.bookmark.as_ref().is_some_and(|it| !it.is_empty()) {
+            return self.reject(
+                "a bookmark says where to start, so `subscribe` then takes no `from` or `cursor`",
+                context,
+            );
+        }
+        (self.wishes.from, self.wishes.prefixes) = (from, std::mem::take(&mut self.selection).prefixes);
+        self.wants_subscription = true;
         self.open_subscription(context);
+    }
+
+    fn add_to_bookmark(&mut self, piece: &str, context: &mut Context) {
+        if self.is_subscribed() {
+            return self.reject("`bookmark` comes before `subscribe`", context);
+        }
+        let bookmark = self.wishes.bookmark.get_or_insert_default();
+        bookmark.push_str(piece);
+        if bookmark.len() > MOST_BOOKMARK_BYTES {
+            self.reject("a bookmark has at most 32 MiB", context);
+            self.close(CloseReason::BadStream, context);
+        }
     }
 
     fn reject(&mut self, detail: &str, context: &Context) {
@@ -437,7 +462,9 @@ impl Connection {
 /// Whether a writer's firm is the node's own is checked once its reading is there.
 fn least_reach(request: &Request) -> Reach {
     match request {
-        Request::Subscribe { .. } | Request::Tape { .. } | Request::Copy(_) => Reach::Anyones,
+        Request::Subscribe { .. } | Request::Bookmark { .. } | Request::Tape { .. } | Request::Copy(_) => {
+            Reach::Anyones
+        }
         Request::Writer { name, .. } => Reach::OwnWriter(*name),
         _ => Reach::Nobodys,
     }

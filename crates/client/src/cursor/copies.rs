@@ -164,6 +164,10 @@ fn numbers_where<'a>(
 }
 
 impl Piece {
+    pub fn count(self) -> u64 {
+        self.to.saturating_sub(self.from)
+    }
+
     fn turn_at(self, sequence: u64) -> u64 {
         self.turn.saturating_add(sequence.saturating_sub(self.from))
     }

@@ -64,14 +64,32 @@ impl Cursor {
         self.streams.iter().map(|(&publisher, stream)| (publisher, stream.next)).collect()
     }
 
+    /// Ties it to a venue. False if it is of another.
+    pub fn enter(&mut self, venue: &str) -> bool {
+        self.venue.get_or_insert_with(|| venue.into()) == venue
+    }
+
+    /// Frees what [`save_brief`](Self::save_brief) leaves out.
+    pub fn forget_confirmed(&mut self) {
+        for stream in self.streams.values_mut() {
+            stream.recent = stream.recent.since(stream.confirmed.unwrap_or(0));
+        }
+    }
+
+    /// How many copies of writers' orders it follows.
+    pub fn open_copies(&self) -> u64 {
+        let pieces = self.copies.unconfirmed.values().chain(self.copies.superseded.values()).flatten();
+        pieces.map(|it| it.count()).fold(0, u64::saturating_add)
+    }
+
     /// What a node checks the positions against, when it is one of `venue`.
-    pub(crate) fn history(&self, venue: String) -> History {
+    pub fn history(&self, venue: String) -> History {
         let last = self.streams.iter().filter_map(|(&publisher, stream)| Some((publisher, stream.last?)));
         History { venue, last: last.collect() }
     }
 
     /// The positions before which it cannot tell what it was shown, where that may yet be abandoned.
-    pub(crate) fn unknown(&self) -> Positions {
+    pub fn unknown(&self) -> Positions {
         let open = self.streams.iter().filter(|(_, it)| it.known_from() > it.confirmed.unwrap_or(0));
         open.map(|(&publisher, stream)| (publisher, stream.known_from())).collect()
     }
@@ -102,7 +120,7 @@ impl Cursor {
     }
 
     /// The numbers of the publisher's orders that have been shown, and that the tape may have in another version.
-    pub(crate) fn in_doubt(&self, publisher: NodeId) -> Option<Range<u64>> {
+    pub fn in_doubt(&self, publisher: NodeId) -> Option<Range<u64>> {
         let stream = self.streams.get(&publisher)?;
         Some(stream.confirmed?..stream.next)
     }
@@ -342,6 +360,14 @@ mod tests {
         assert!(cursor.save().contains(r#""writers":{"1":[{"name":"m","number":9,"turns":[[1,5]],"#));
         let writers = &cursor.save().parse::<serde_json::Value>().unwrap()["writers"];
         assert_eq!(["1", "3"].map(|firm| writers[firm].as_array().unwrap().len()), [1, 1]);
+    }
+
+    #[test]
+    fn a_retry_is_marked_though_a_filter_left_out_most_orders() {
+        let mut cursor = Cursor::default();
+        assert!((0..3000).step_by(3).all(|it| cursor.is_new(&order(it, u128::from(it) + 1, it / 1000))));
+        restart(&mut cursor, 3..2998, 500_000);
+        assert_eq!([4, 1].map(|id| cursor.is_new(&order(500_004 - id, id.into(), 9))), [false, true]);
     }
 
     #[test]

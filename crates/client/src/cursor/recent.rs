@@ -14,7 +14,7 @@ pub const MAX_UNCONFIRMED: usize = 1 << 18;
 /// Lets the oldest go, whatever the publisher's clock says.
 const MAX_STRETCH_ORDERS: usize = MAX_UNCONFIRMED / 8;
 
-/// Orders with consecutive numbers, whose instants are in one second.
+/// Orders with consecutive numbers, whose instants are in one second. One that a filter left out has a mark of zeros.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Stretch {
     first: u64,
@@ -42,9 +42,10 @@ impl Recent {
         if let Some(last) = self.0.back_mut() {
             // A batch's instant can be a little before that of the batch before.
             if matches!(last.second.checked_sub(second), Some(0 | 1))
-                && order.sequence.checked_sub(last.first) == Some(last.orders.len() as u64)
-                && last.orders.len() < MAX_STRETCH_ORDERS
+                && let Some(place) = order.sequence.checked_sub(last.first)
+                && (last.orders.len() as u64..MAX_STRETCH_ORDERS as u64).contains(&place)
             {
+                last.orders.resize(place as usize, Mark::default());
                 return last.orders.push(mark);
             }
             last.orders.shrink_to_fit();

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::error::ErrorKind;
-use evencast_client::{Arrival, Event, Message, Positions, Start, Subscriber};
+use evencast_client::{Arrival, Event, Message, Positions, Prefixes, Start, Subscriber};
 use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -65,6 +65,9 @@ pub struct Args {
     /// where the first run began
     #[arg(long, value_name = "FILE", requires = "cursor", conflicts_with = "output")]
     after: Option<PathBuf>,
+    /// Only the orders that begin with this. Give it again for more
+    #[arg(long, value_name = "TEXT")]
+    prefix: Vec<String>,
     /// Stop after this many orders
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
     count: Option<u64>,
@@ -90,10 +93,11 @@ impl Args {
         if self.cursor.is_some() && self.output.is_none() && !(self.json && self.after.is_some()) {
             clap::Error::raw(ErrorKind::MissingRequiredArgument, EXACT_WAYS).exit();
         }
+        let prefixes = Prefixes::new(self.prefix.clone())?;
         let (start, out) = self.open()?;
         let (printing, keeping, out) = (runtime()?, runtime()?, Arc::new(out));
         let mut subscriber =
-            self.node.explain(printing.block_on(Subscriber::connect(self.node.target()?, start)))?;
+            self.node.explain(printing.block_on(Subscriber::select(self.node.target()?, start, prefixes)))?;
         let signals = keeping.block_on(async { StopRequests::new() })?;
         let (log, printed) = mpsc::channel();
         let place = match self.cursor.clone() {
