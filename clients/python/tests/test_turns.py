@@ -9,8 +9,8 @@ from types import SimpleNamespace
 import pytest
 from venue import PATIENCE_S
 
-from evencast import Block, Heartbeat, Opening, Pending, Refusal, _wire
-from evencast._blocks import Part, Taping
+from evencast import Heartbeat, Opening, Pending, Refusal, _conditions, _wire
+from evencast._blocks import Columns, Part, Taping
 from evencast._board import BOARD_BYTES, OpenTurn, UnderstudysSide, WritersSide
 from evencast._connection import Target
 from evencast._endpoints import Nodes
@@ -21,37 +21,43 @@ OPENING = ("m", 0, 1000, False)
 
 
 class Desk:
-    def __init__(self, monkeypatch, board, now=0):
-        monkeypatch.setattr("evencast._conditions.encode", lambda _, tag: tag)
+    def __init__(self, board, now=0):
         self.turns = Turns(1, Opening(*OPENING), board, has_other_nodes=False, new_id=lambda: 99)
-        self.monkeypatch, self.board, self.now, self.block, self.sent = monkeypatch, board, now, 5, []
+        self.board, self.now, self.block, self.expiries_ns = board, now, 5, []
         self.hear(Heartbeat(0), _wire.Firm(1, 0), Taping(5))
         self.sent_after(0)
-
-    def note(self, id, data, *terms):
-        self.sent.append(
-            SimpleNamespace(id=id, data=data, writer=terms[-1], void=None, publisher=1, sequence=0)
-        )
-        return b""
 
     def hear(self, *messages):
         for message in messages:
             self.turns.handle(self.now, message)
 
     def tape(self, orders):
-        block = Block(self.block, 0, str(self.block + 1), str(self.block), 0, orders)
+        head = (self.block, 0, str(self.block + 1), str(self.block), 0, [])
+        ids, count = [it.id.to_bytes(16) for it in orders], len(orders)
+        zeros, nones = [0] * count, [None] * count
+        data, writers = [it.data for it in orders], [it.writer for it in orders]
+        columns = Columns(
+            *head, [1] * count, zeros, ids, zeros, zeros, zeros, data, nones, nones, writers, nones
+        )
         self.block += 1
-        self.hear(Part(SimpleNamespace(block=lambda: block), False))
+        self.hear(Part(columns, False))
 
     def add(self, timeout_s=30, id=7, data=b"buy"):
         self.turns.add(order := Pending(id, data, is_retry=False, now=self.now, timeout_s=timeout_s))
         return order
 
     def sent_after(self, seconds):
-        self.now, self.sent = self.now + seconds, []
-        self.monkeypatch.setattr(_wire, "publish", self.note)
-        self.turns.take_frames(self.now)
-        return self.sent
+        self.now += seconds
+        frames, sent = self.turns.take_frames(self.now), []
+        while frames:
+            end = 4 + int.from_bytes(frames[:4], "little")
+            kind, body, frames = frames[4], frames[5:end], frames[end:]
+            if kind == _wire._TERMS:
+                expires_ns, writer, _ = _conditions.decode(body, 10)
+                self.expiries_ns.append(expires_ns)
+            elif kind == _wire._PUBLISH:
+                sent.append(SimpleNamespace(id=int.from_bytes(body[:16]), data=body[16:], writer=writer))
+        return sent
 
 
 @pytest.fixture
@@ -60,8 +66,8 @@ def memory():
 
 
 @pytest.fixture
-def desk(monkeypatch, memory):
-    desk = Desk(monkeypatch, WritersSide(memory, pytest.fail))
+def desk(memory):
+    desk = Desk(WritersSide(memory, pytest.fail))
     desk.tape(desk.sent_after(0))
     return desk
 
@@ -73,7 +79,7 @@ def take_over(desk, memory):
 
     def begin():
         desk.board.note_awake(*desk.turns.progress())
-        understudy = Desk(desk.monkeypatch, board, desk.now)
+        understudy = Desk(board, desk.now)
         understudy.turns.resume(*board.take_over())
         return understudy
 
@@ -172,7 +178,6 @@ def test_an_order_gets_one_turn_wherever_the_writer_sticks(desk, memory, take_ov
         def __enter__(self):
             if next(steps) == stuck_at:
                 theirs.extend(understudy.sent_after(0) + understudy.sent_after(1))
-                desk.monkeypatch.setattr(_wire, "publish", desk.note)
 
     desk.board._fence = Sticking()
     desk.add()
@@ -180,7 +185,7 @@ def test_an_order_gets_one_turn_wherever_the_writer_sticks(desk, memory, take_ov
     assert theirs and [it.data for it in ours].count(b"buy") == 1
     assert theirs == ours[: len(theirs)] and take_over().sent_after(0)[:-1] == ours
 
-    successor = Desk(desk.monkeypatch, UnderstudysSide(memory, desk.board.hand_on()), desk.now)
+    successor = Desk(UnderstudysSide(memory, desk.board.hand_on()), desk.now)
     successor.turns.resume(*successor.board.take_over())
     assert successor.sent_after(0)[: len(ours)] == ours
 
@@ -194,7 +199,6 @@ def test_a_run_keeps_its_order_wherever_the_writer_sticks_twice(desk, memory, ta
         def __enter__(self):
             if next(steps) in stuck_at:
                 theirs.extend(understudy.sent_after(1))
-                desk.monkeypatch.setattr(_wire, "publish", desk.note)
 
     desk.board._fence = Sticking()
     orders = [desk.add(id=it, data=bytes([it]))._data for it in (1, 2, 3)]
@@ -205,7 +209,7 @@ def test_a_run_keeps_its_order_wherever_the_writer_sticks_twice(desk, memory, ta
 
     desk.tape(ours[:settled])
     assert take_over().sent_after(0)[:-1] == ours[settled:]
-    successor = Desk(desk.monkeypatch, UnderstudysSide(memory, desk.board.hand_on()), desk.now)
+    successor = Desk(UnderstudysSide(memory, desk.board.hand_on()), desk.now)
     successor.turns.resume(*successor.board.take_over())
     assert successor.sent_after(0)[: len(ours) - settled] == ours[settled:]
 
@@ -238,8 +242,8 @@ def test_a_forked_worker_does_not_keep_the_understudy_alive():
             assert understudy._process.wait(PATIENCE_S) == 0
 
 
-def test_a_writer_that_may_give_up_sends_no_opening_while_the_tape_stands_still(monkeypatch, memory):
-    desk = Desk(monkeypatch, WritersSide(memory, pytest.fail))
+def test_a_writer_that_may_give_up_sends_no_opening_while_the_tape_stands_still(memory):
+    desk = Desk(WritersSide(memory, pytest.fail))
     desk.turns.opens_by = 30
     assert (desk.sent_after(1), desk.turns.may_fence) == ([], False)
     desk.tape([])
@@ -247,8 +251,7 @@ def test_a_writer_that_may_give_up_sends_no_opening_while_the_tape_stands_still(
 
 
 def test_an_expiry_is_shortened_if_it_was_reckoned_before_the_nodes_time_fell(desk):
-    expiries_ns = []
-    desk.monkeypatch.setattr("evencast._conditions.encode", lambda at_ns, _: expiries_ns.append(at_ns))
+    expiries_ns = desk.expiries_ns = []
     desk.turns.add(Pending(7, b"quote", is_retry=False, now=desk.now, timeout_s=30, expires_in_s=25))
     desk.sent_after(0)
     desk.hear(_wire.Refusing(7, Refusal.CATCHING_UP), _wire.Skew(-20 * 10**9))

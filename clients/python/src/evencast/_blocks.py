@@ -3,6 +3,7 @@
 import struct
 from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
+from functools import lru_cache
 from io import BytesIO
 from itertools import chain
 from typing import Any, TypeAlias
@@ -201,12 +202,37 @@ def decode(kind: int, body: bytes) -> TapeMessage:
         it.lapsed.append(Lapse(firm, name, writer))
     size, expiries, writers = len(body), it.expires_ns, it.writer
     while at < size:
-        place, void, firm = _MARK.unpack_from(body, at)
-        expiries[place], writers[place], at = _conditions.decode(body, at + _MARK.size)
+        (place, void, firm), start = _MARK.unpack_from(body, at), at + _MARK.size
+        expiries[place], writers[place], at = _conditions.decode(body, start)
         if void:
             it.void[place] = _VOIDS[void]
-        if writers[place]:
+        if writer := writers[place]:
             it.firm[place] = firm
+        if isinstance(writer, Turn):
+            at = _decode_like_turns(it, body, at, body[start], writer.name, expiries[place] is not None)
     if at > len(body):
         raise ValueError("a block is cut short")
     return Part(it, has_more)
+
+
+@lru_cache(maxsize=64)
+def _turn_mark(name: str, expires: bool) -> tuple[struct.Struct, bytes]:
+    encoded = _conditions.encode_name(name)
+    return struct.Struct(f"{_MARK.format}B{'Q' if expires else '0s'}{len(encoded)}sQQ"), encoded
+
+
+def _decode_like_turns(it: Columns, body: bytes, at: int, flags: int, name: str, expires: bool) -> int:
+    """Decodes the marks from `at` for as long as they are turns with these flags and this name, which have
+    one layout. Returns where they end."""
+    (layout, encoded), writers, firms = _turn_mark(name, expires), it.writer, it.firm
+    size = layout.size
+    marks = layout.iter_unpack(memoryview(body)[at : len(body) - (len(body) - at) % size])
+    for place, void, firm, own_flags, expires_ns, own_name, number, turn in marks:
+        if own_flags != flags or own_name != encoded:
+            break
+        writers[place], firms[place], at = Turn(name, number, turn), firm, at + size
+        if expires:
+            it.expires_ns[place] = expires_ns
+        if void:
+            it.void[place] = _VOIDS[void]
+    return at

@@ -61,6 +61,11 @@ def encode(expires_ns: int | None, writer: Turn | Opening | None = None) -> byte
     return flags.to_bytes() + fields
 
 
+def turns_head(name: str, number: int) -> bytes:
+    """What the conditions of a writer's turns have before the turn's own number, if they have no expiry."""
+    return encode(None, Turn(name, number, 0))[: -_TIME.size]
+
+
 def decode(data: bytes, at: int) -> tuple[int | None, Turn | Opening | None, int]:
     """The expiry, the writer, and where the conditions end."""
     flags, at, expires_ns = data[at], at + 1, None

@@ -9,9 +9,10 @@ import math
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from functools import lru_cache
 
 from . import _conditions, _wire
-from ._blocks import Lacking, Part, TapeOrder, Taping
+from ._blocks import Lacking, Part, Taping
 from ._board import MOST_IN_A_RUN, OpenTurn, UnderstudysSide, WritersSide
 from ._conditions import Opening, Turn, Void
 from ._deadlines import Deadlines, widened
@@ -36,6 +37,7 @@ _MOST_DOUBLINGS = 3
 _REST_S = 0.1
 _OPENING_EXPIRY_S = 10.0
 _WINDOW_AFTER_A_REFUSAL = 1024
+_NEVER_NS = 2**64 - 1
 _TAKES_ITS_TURN = (None, Void.EXPIRED)
 
 
@@ -145,39 +147,43 @@ class Turns:
             return b""
         frames, at_node_ns = [_wire.ask_time(0)] if link.deadlines.ask(now) else [], link.deadlines.at_node_ns
 
-        def send(id: int, order: Pending | None, expires_ns: int | None, tag: Turn | Opening) -> None:
-            data, deadline_ns = (order._data, at_node_ns(order._deadline)) if order else (b"", 2**64 - 1)
-            conditions = _conditions.encode(expires_ns, tag)
-            frames.append(_wire.publish(id, data, deadline_ns, link.follows, False, conditions))
-            link.follows, link.unanswered = True, link.unanswered + 1
-
-        while link.unanswered < link.window and now >= link.rest_until:
-            if self.number is None:
-                if not self._may_open() or (link.follows and now < self._beat_at):
-                    break
+        if self.number is None:
+            is_free = link.unanswered < link.window and now >= link.rest_until
+            if is_free and self._may_open() and not (link.follows and now < self._beat_at):
                 self.may_fence = not self._opening.standby
                 self._opening.since, self._beat_at = self._next_block, now + self._opening_beat_s
                 last_ns = at_node_ns(min(now + _OPENING_EXPIRY_S, self.opens_by)) + link.skew_ns
-                send(self._opening_id, None, last_ns, self._opening)
-                continue
+                conditions = _conditions.encode(last_ns, self._opening)
+                frames.append(
+                    _wire.publish(self._opening_id, b"", _NEVER_NS, link.follows, False, conditions)
+                )
+                link.follows, link.unanswered = True, link.unanswered + 1
+            return b"".join(frames)
+
+        framer, turns = _framer(name, self.number), self._turns
+        while link.unanswered < link.window and now >= link.rest_until:
             next_turn = (link.sent if link.sent > self._settled else self._settled) + 1
-            if not (turn := self._turns.get(next_turn) or self._turn(next_turn)):
+            if not (turn := turns.get(next_turn) or self._turn(next_turn)):
                 if self._claim(next_turn, now, wall, link.deadlines):
                     continue
                 break
-            fresh = turn.order
-            if fresh and not (now < fresh._stale_at() and link.too_late < fresh._deadline):
-                fresh = None
-            id = turn.id if fresh else _stand_in_for(turn.id)
+            fresh, expires_ns = turn.order, turn.expires_ns
+            if fresh and now < fresh._stale_at() and link.too_late < fresh._deadline:
+                id, data, deadline_ns = turn.id, fresh._data, at_node_ns(fresh._deadline)
+                if expires_ns is not None:
+                    # The first attempt may have gone by a node whose clock was fast.
+                    anew_ns = at_node_ns(fresh._submitted + fresh._expires_in_s) + link.skew_ns
+                    expires_ns = min(expires_ns, anew_ns)
+            else:
+                id, data, deadline_ns = _stand_in_for(turn.id), b"", _NEVER_NS
             if id != RENEWAL:
                 link.turns[id] = next_turn
-            expires_ns = turn.expires_ns
-            if fresh and expires_ns is not None:
-                # The first attempt may have gone by a node whose clock was fast.
-                anew_ns = at_node_ns(fresh._submitted + fresh._expires_in_s) + link.skew_ns
-                expires_ns = min(expires_ns, anew_ns)
-            send(id, fresh, expires_ns, Turn(name, self.number, next_turn))
-            link.sent = next_turn
+            if expires_ns is None:
+                frames.append(framer(id, data, deadline_ns, link.follows, next_turn))
+            else:
+                conditions = _conditions.encode(expires_ns, Turn(name, self.number, next_turn))
+                frames.append(_wire.publish(id, data, deadline_ns, link.follows, False, conditions))
+            link.follows, link.unanswered, link.sent = True, link.unanswered + 1, next_turn
         return b"".join(frames)
 
     def _may_open(self) -> bool:
@@ -197,16 +203,16 @@ class Turns:
         """Gives turns from `first` on to a run of orders, or to a renewal. False if nothing is to be sent."""
         run: list[OpenTurn] = []
         room = min(MOST_IN_A_RUN, self._link.window - self._link.unanswered) if self._board.has_room() else 0
-        while self._unsent and len(run) < room:
-            order = self._unsent.popleft()
-            order._count_sleep(now, wall)
+        unsent = self._unsent
+        while unsent and len(run) < room:
+            order = unsent.popleft()
+            if wall - order._submitted_at > now - order._submitted:
+                order._count_sleep(now, wall)
             # The sweep sees to an order that is not worth a turn.
-            if order._state is WAITING and now < order._stale_at():
-                order._state, expires_ns = IN_FLIGHT, None
-                if order._expires_in_s < math.inf:
-                    expires_ns = (
-                        deadlines.at_node_ns(order._submitted + order._expires_in_s) + self._link.skew_ns
-                    )
+            expiry = order._submitted + order._expires_in_s
+            if order._state is WAITING and now < order._deadline and now < expiry:
+                order._state = IN_FLIGHT
+                expires_ns = deadlines.at_node_ns(expiry) + self._link.skew_ns if expiry < math.inf else None
                 run.append(OpenTurn(order.id, expires_ns, order))
         if not run and now < self._beat_at:
             return False
@@ -268,7 +274,7 @@ class Turns:
                 link.skew_ns = skew_ns
 
     def _handle_part(self, now: float, part: Part) -> None:
-        block = part.columns.block()
+        block = part.columns
         # The venue has begun a new tape, or has restarted its tape from an earlier block.
         if self._hash not in (None, block.parent):
             self.give_up(_LAPSED)
@@ -276,24 +282,27 @@ class Turns:
         if any(lapse.number == self.number for lapse in block.lapsed):
             self._end(_LAPSED)
         is_heard = False
-        for order in block.orders:
+        # By columns, since an object for each order would be a tenth of a writer's work.
+        ids = map(int.from_bytes, block.id_bytes)
+        rows = zip(ids, block.writer, block.void, block.publisher, block.sequence, block.data, strict=True)
+        for place, (id, tag, void, publisher, sequence, data) in enumerate(rows):
             if self.ended:
                 break
-            tag, is_own = order.writer, order.id == self._opening_id
+            is_own = id == self._opening_id
             if self.number is None:
-                if is_own and not order.void:
+                if is_own and not void:
                     self.number = block.number
-                elif is_own and order.void is Void.TOO_MANY:
+                elif is_own and void is Void.TOO_MANY:
                     self._end("the firm has as many writers open as it may")
-                elif isinstance(tag, Turn) and order.void in _TAKES_ITS_TURN:
-                    self._holder_heard.append(order.instant_ns / 1e9)
+                elif isinstance(tag, Turn) and void in _TAKES_ITS_TURN:
+                    self._holder_heard.append(block.instant_ns[place] / 1e9)
             elif isinstance(tag, Turn):
                 is_own = tag.number == self.number
-                if is_own and tag.turn == self._settled + 1 and order.void in _TAKES_ITS_TURN:
-                    self._settle(tag.turn, order)
-            elif not order.void and block.number > self.number:
+                if is_own and tag.turn == self._settled + 1 and void in _TAKES_ITS_TURN:
+                    self._settle(tag.turn, id, publisher, sequence, None if void else data)
+            elif not void and block.number > self.number:
                 self._end(_FENCED)
-            is_heard = is_heard or (is_own and order.publisher == self._node)
+            is_heard = is_heard or (is_own and publisher == self._node)
         if is_heard and self._link.follows:
             self._link.leave_at, self._fruitless_moves = now + _SILENT_BEATS * self.beat_s, 0
         self._next_block = block.number + (not part.has_more)
@@ -304,16 +313,18 @@ class Turns:
             self._opening_beat_s = self.beat_s / (_HURRY if is_hurried else 1)
             self._beat_at = min(self._beat_at, now + self._opening_beat_s)
 
-    def _settle(self, number: int, taped: TapeOrder) -> None:
+    def _settle(self, number: int, id: int, publisher: int, sequence: int, data: bytes | None) -> None:
+        """The tape has this order in that turn. It has no `data` if it is void."""
         turn = self._turns.get(number) or self._turn(number)
-        if not turn or (turn.id != taped.id and turn.id != _stand_in_for(taped.id)):
+        if not turn or (turn.id != id and turn.id != _stand_in_for(id)):
             # Another program of the firm's has used this writer's number, so the later turns are unknown.
             self.give_up(_FENCED)
         elif order := self._turns.pop(number).order:
-            order.publisher = taped.publisher
-            if stands := not taped.void and taped.id == order.id and taped.data == order._data:
-                order._accept(taped.publisher, taped.sequence)
-            self._finish(order, None if stands else Expired(taped.sequence))
+            order.publisher = publisher
+            if stands := id == order.id and data == order._data:
+                order._accept(publisher, sequence)
+            del self.open[order.id]
+            order._finish(None if stands else Expired(sequence))
         self._settled = number
 
     def handle_disconnect(self) -> None:
@@ -347,6 +358,11 @@ class Turns:
     def _finish(self, order: Pending, error: EvencastError | None) -> None:
         del self.open[order.id]
         order._finish(error)
+
+
+@lru_cache(maxsize=64)
+def _framer(name: str, number: int) -> Callable[[int, bytes, int, bool, int], bytes]:
+    return _wire.turns_framer(_conditions.turns_head(name, number))
 
 
 def beat_of(lease_ms: int) -> float:
