@@ -1,13 +1,15 @@
-//! Short cuts in arithmetic on public values, for the two steps that a node does most: checking a
-//! signature and coding shards. No library offers them without build flags.
+//! Short cuts in the three steps that a node does most: checking a signature, coding shards and sealing
+//! datagrams. No library offers them without build flags. Only the last works on secrets.
 //!
 //! Each is tested against the library that it stands in for. Unsafe code only calls what the processor
-//! has been seen to run, loads and stores slices, and has one product in assembly.
+//! has been seen to run, loads and stores slices, wipes a key, and has one product in assembly.
 #![allow(unsafe_code)]
 
 mod bytes;
 mod comb;
 mod field;
+#[cfg(target_arch = "x86_64")]
+mod gcm;
 mod inverse;
 #[cfg(target_arch = "x86_64")]
 mod lanes;
@@ -17,4 +19,22 @@ mod plain;
 mod words;
 
 pub use bytes::add_products;
+#[cfg(target_arch = "x86_64")]
+pub use gcm::Gcm;
 pub use multiples::Multiples;
+
+/// Begins to load `value` into the cache, and does not wait for it.
+#[inline]
+pub fn read_ahead<T: ?Sized>(value: &T) {
+    const LINE: usize = 64;
+    let start = std::ptr::from_ref(value).cast::<i8>();
+    let skew = start.addr() % LINE;
+    for offset in (0..skew + size_of_val(value)).step_by(LINE) {
+        let _line = start.wrapping_sub(skew).wrapping_add(offset);
+        #[cfg(target_arch = "x86_64")]
+        // SAFETY: every such processor has the instruction, and it never faults.
+        unsafe {
+            std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(_line)
+        }
+    }
+}
