@@ -15,6 +15,9 @@ pub trait Copies: Send + Sync + 'static {
     fn departures_mut(&mut self) -> &mut [Departure];
     fn seal(&self, departure: &Departure, out: &mut Datagram) -> (SocketAddrV4, usize);
 
+    /// They are about to be sealed.
+    fn read_ahead(&self, _: &[Departure]) {}
+
     /// Whether it is part of a sealed body, which tells nothing before its key comes.
     fn is_shard(&self, _: &Departure) -> bool {
         false
@@ -40,6 +43,10 @@ impl Copies for Burst<Production> {
 
     fn seal(&self, departure: &Departure, out: &mut Datagram) -> (SocketAddrV4, usize) {
         Burst::seal(self, departure, out)
+    }
+
+    fn read_ahead(&self, departures: &[Departure]) {
+        Burst::read_ahead(self, departures);
     }
 
     fn is_shard(&self, departure: &Departure) -> bool {

@@ -14,7 +14,7 @@ use evencast_store::Log;
 use evencast_sys::host::{LinkSocket, clock};
 use evencast_types::Instant;
 
-use super::outlet::{Fate, Outlet, Wire};
+use super::outlet::{Fate, GROUP, Outlet, Wire};
 
 /// A node with fewer sending threads has as few of these.
 const MOST_THREADS: usize = 4;
@@ -97,9 +97,11 @@ impl Common {
 
 /// Returns how many datagrams left.
 fn send(outlet: &mut Outlet, fanout: &Fanout<Production>) -> usize {
-    let (count, mut sent) = (fanout.peers().len(), 0);
+    let (count, mut sent, links) = (fanout.peers().len(), 0, outlet.links());
+    (0..GROUP).for_each(|place| fanout.read_ahead(place));
     for (place, peer) in fanout.peers().enumerate() {
-        outlet.seal_one(peer, None, |out| fanout.seal(place, out));
+        fanout.read_ahead(place + GROUP);
+        outlet.seal_one(&links, peer, None, |out| fanout.seal(place, out));
         if outlet.room() == 0 || place + 1 == count {
             let flushed = outlet.flush();
             sent += flushed.fates[..flushed.count].iter().filter(|&&it| it != Fate::Refused).count();

@@ -175,9 +175,9 @@ impl<C: Copies> Sender<C> {
         let (jobs, inbox) = sync_channel(QUEUED_JOBS);
         let link = self.plan.on_link.then(LinkSocket::open).transpose()?;
         let outlet = Outlet::new(Arc::clone(&self.wire), role.rank, link);
-        let worker = Worker::new(role, Arc::clone(&post), inbox, outlet, Arc::clone(&self.on_sent));
-        let thread =
-            std::thread::Builder::new().name(format!("evencast-send{}", role.rank)).spawn(|| worker.run())?;
+        let (own_post, on_sent) = (Arc::clone(&post), Arc::clone(&self.on_sent));
+        let work = move || Worker::new(role, own_post, inbox, outlet, on_sent).run();
+        let thread = std::thread::Builder::new().name(format!("evencast-send{}", role.rank)).spawn(work)?;
         self.hands.push(Hand { role, post, jobs, thread });
         Ok(())
     }

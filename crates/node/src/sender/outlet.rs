@@ -1,10 +1,11 @@
 //! One thread's way onto the wire.
 
+use std::hint::black_box;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::os::fd::AsFd;
 use std::sync::{Arc, Mutex};
 
-use arc_swap::ArcSwap;
+use arc_swap::{ArcSwap, Guard};
 use evencast_proto::{Departure, MAX_DATAGRAM_BYTES};
 use evencast_sys::host::{
     LinkSocket, NextHop, PACKET_HEADER_BYTES, RawSocket, UdpSocket, Uplink, XdpSocket, packet_header, queues,
@@ -118,30 +119,38 @@ impl Outlet {
         GROUP - self.ready.places.len()
     }
 
+    pub fn links(&self) -> Guard<Arc<LinkTable>> {
+        self.wire.links.load()
+    }
+
     pub fn seal(&mut self, copies: &impl Copies, departures: &[Departure]) {
+        let links = self.links();
         for departure in departures {
-            self.seal_one(departure.peer, copies.source_port(departure), |out| copies.seal(departure, out));
+            black_box(links.hops.get(departure.peer.index()).map(Option::is_some));
+        }
+        copies.read_ahead(departures);
+        for departure in departures {
+            let port = copies.source_port(departure);
+            self.seal_one(&links, departure.peer, port, |out| copies.seal(departure, out));
         }
     }
 
     /// With a `port`, the datagram leaves from that one.
     pub fn seal_one(
         &mut self,
+        links: &LinkTable,
         peer: NodeId,
         port: Option<u16>,
         seal: impl FnOnce(&mut Datagram) -> (SocketAddrV4, usize),
     ) {
-        let links = self.wire.links.load();
         let (to, length) = seal(&mut self.datagram);
         let (datagram, place) = (&self.datagram[..length], peer.index());
-        let steering = links.steering.get(place).copied().flatten().filter(|it| it.0 == to);
+        let steering = || links.steering.get(place).copied().flatten().filter(|it| it.0 == to);
         let other_source = self.wire.raw.as_ref().zip(port).map(|(raw, port)| SocketAddrV4::new(raw.1, port));
         let hop = links.hops.get(place).copied().flatten().filter(|it| it.0 == to && self.link.is_some());
-        let way = match (hop, steering) {
-            (Some((_, hop)), _) => Some(Egress::Link(hop, to)),
-            (None, Some((_, uplink))) => Some(Egress::Steered(uplink, to)),
-            (None, None) => other_source.map(|_| Egress::Raw(to)),
-        };
+        let way = (hop.map(|(_, hop)| Egress::Link(hop, to)))
+            .or_else(|| steering().map(|(_, uplink)| Egress::Steered(uplink, to)))
+            .or(other_source.map(|_| Egress::Raw(to)));
         match way.zip(other_source.or(links.from)) {
             Some((way, from)) => self.ready.push(way, [&packet_header(from, to, length), datagram]),
             None => self.ready.push(Egress::Udp(to), [&[], datagram]),

@@ -4,6 +4,7 @@ use std::cmp::{Ordering as Order, Reverse};
 use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
 use std::ops::Range;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering, fence};
 use std::sync::mpsc::{Receiver, TryRecvError};
@@ -29,6 +30,11 @@ const TIDY: Duration = Duration::from_millis(100);
 const PRESSING: Duration = Duration::from_micros(300);
 /// A sleep that would end sooner than this costs more than it saves.
 const SHORTEST_SLEEP: Duration = Duration::from_micros(25);
+
+/// A spinning thread looks for new work this often.
+const LONGEST_SPIN: Duration = Duration::from_micros(8);
+/// Loose shards go between two waves if this many fit, which repays a system call.
+const FEWEST_BETWEEN: usize = 2;
 
 pub struct Job<C> {
     pub flight: Arc<Flight<C>>,
@@ -125,6 +131,9 @@ impl<T> Eq for Due<T> {}
 
 pub type OnSent = Arc<dyn Fn(BurstId) + Send + Sync>;
 
+/// This thread counts its own uses, since a count that all threads change is a cache miss.
+type Held<C> = Rc<Arc<Flight<C>>>;
+
 pub struct Worker<C> {
     role: Role,
     post: Arc<Post>,
@@ -132,12 +141,12 @@ pub struct Worker<C> {
     outlet: Outlet,
     on_sent: OnSent,
     /// By track, and by the earliest that each one's next departure can be due. Other threads may have moved it on.
-    flights: [BinaryHeap<Due<Arc<Flight<C>>>>; 2],
+    flights: [BinaryHeap<Due<Held<C>>>; 2],
     blocks: BinaryHeap<Due<(Arc<Flight<C>>, usize)>>,
     calls: BinaryHeap<Reverse<Instant>>,
     errands: BinaryHeap<Reverse<Instant>>,
     alarm: Alarm,
-    claims: Vec<(Arc<Flight<C>>, Range<usize>)>,
+    claims: Vec<(Held<C>, Range<usize>)>,
     /// Only the first thread keeps it.
     drain: Drain,
     is_dismissed: bool,
@@ -173,8 +182,8 @@ impl<C: Copies> Worker<C> {
             let now = clock::mono();
             let shard = self.next_at(Track::Loose);
             let is_pressing = shard.is_some_and(|at| at + PRESSING < now);
-            if (is_pressing && self.send_due(Track::Loose, now))
-                || self.send_due(Track::Exact, now)
+            if (is_pressing && self.send_due(Track::Loose, now, GROUP))
+                || self.send_due(Track::Exact, now, GROUP)
                 || self.seal_ahead(now)
             {
                 continue;
@@ -188,8 +197,9 @@ impl<C: Copies> Worker<C> {
             }
             let Wake { exact, rough } = self.role.wake_for(next);
             let copy_ns = self.post.tally.copy_ns().unwrap_or(self.role.copy_ns.into());
-            if exact > now + Duration::from_nanos(copy_ns * GROUP as u64) && self.send_due(Track::Loose, now)
-            {
+            let free = exact.max(next.copy.unwrap_or(exact)) - now;
+            let fitting = (free.as_nanos() / u128::from(copy_ns.max(1))).min(GROUP as u128) as usize;
+            if fitting >= FEWEST_BETWEEN && self.send_due(Track::Loose, now, fitting) {
                 continue;
             }
             let spares_core = self.post.spares_core.load(Ordering::Relaxed);
@@ -201,20 +211,23 @@ impl<C: Copies> Worker<C> {
             if exact - lead > now + SHORTEST_SLEEP && rough > now {
                 self.sleep_until((exact - lead).min(rough).min(self.drain.due()));
             } else {
-                std::hint::spin_loop();
+                // A look at the flights would take their cache lines from the threads that are at work.
+                let copy = next.copy.unwrap_or(Instant::NEVER).min(next.block.unwrap_or(Instant::NEVER));
+                clock::spin_until(copy.min(now + LONGEST_SPIN));
             }
         }
     }
 
     fn next(&mut self, now: Instant, shard: Option<Instant>) -> Next {
-        // A call lasts for its whole slot.
-        while self.calls.peek().is_some_and(|call| call.0 + Duration::from_nanos(SLOT_NS) < now) {
+        // A call lasts until its slot is over, or has no copy left.
+        let copy = self.next_at(Track::Exact);
+        let over_before = copy.unwrap_or(Instant::NEVER).max(now);
+        while self.calls.peek().is_some_and(|call| call.0 + Duration::from_nanos(SLOT_NS) < over_before) {
             self.calls.pop();
         }
         while self.errands.peek().is_some_and(|errand| errand.0 <= now) {
             self.errands.pop();
         }
-        let copy = self.next_at(Track::Exact);
         // With one flight in the air, the second thread need not wake for a few stragglers.
         let many = match self.flights[Track::Exact as usize].as_slice() {
             [only] if self.role.rank == 1 => only.1.many_at(),
@@ -238,9 +251,10 @@ impl<C: Copies> Worker<C> {
                 Ok(Job { flight, rota: Rota { calls, errands, blocks } }) => {
                     self.blocks
                         .extend(blocks.into_iter().map(|(at, block)| Due(at, (Arc::clone(&flight), block))));
-                    self.flights
-                        .iter_mut()
-                        .for_each(|track| track.push(Due(Instant::ZERO, Arc::clone(&flight))));
+                    let flight = Rc::new(flight);
+                    for track in &mut self.flights {
+                        track.push(Due(Instant::ZERO, Rc::clone(&flight)));
+                    }
                     self.errands.extend(errands.into_iter().map(Reverse));
                     self.calls.extend(calls.into_iter().map(Reverse));
                 }
@@ -264,19 +278,19 @@ impl<C: Copies> Worker<C> {
         None
     }
 
-    /// Sends one group of what is due on a track, from any flights. Says whether there was any.
-    fn send_due(&mut self, track: Track, now: Instant) -> bool {
-        let due_by = if track == Track::Loose { now + LOOSE } else { now };
-        while self.outlet.room() > 0 && self.next_at(track).is_some_and(|at| at <= due_by) {
-            let flight = Arc::clone(&self.flights[track as usize].peek().expect("it has a next copy").1);
-            let claim = flight.claim(track, due_by, self.outlet.room());
-            flight.load(claim.clone(), &mut self.outlet);
+    /// Sends up to `most` of what is due on a track, from any flights. Says whether there was any.
+    fn send_due(&mut self, track: Track, now: Instant, most: usize) -> bool {
+        let (due_by, mut room) = (if track == Track::Loose { now + LOOSE } else { now }, most);
+        while room > 0 && self.next_at(track).is_some_and(|at| at <= due_by) {
+            let flight = Rc::clone(&self.flights[track as usize].peek().expect("it has a next copy").1);
+            let claim = flight.claim(track, due_by, room);
             if !claim.is_empty() {
+                room -= claim.len();
+                flight.load(claim.clone(), &mut self.outlet);
                 self.claims.push((flight, claim));
             }
         }
-        let room = self.outlet.room();
-        if room == GROUP {
+        if room == most {
             return false;
         }
         let tally = &self.post.tally;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use evencast_arith::read_ahead;
 use evencast_types::{Instant, NodeId, Sequence};
 
 use crate::crypto::Suite;
@@ -105,6 +106,17 @@ impl<S: Suite> Burst<S> {
         let length = seal::seal_parts::<S>(&link.cipher, envelope, parts, out);
         self.post.iter().for_each(|post| post.mark(out));
         (link.address, length)
+    }
+
+    /// Begins to load what `seal` will read for these, so that the waits for memory overlap.
+    pub fn read_ahead(&self, departures: &[Departure]) {
+        for departure in departures {
+            if let Some(link) = &self.links[departure.peer.index()] {
+                S::read_ahead(&link.cipher);
+            }
+            read_ahead(&self.payloads[usize::from(departure.payload)].frames[..]);
+            self.wrappings.read_ahead(departure.payload);
+        }
     }
 
     /// Whether it repeats a copy that has just left.

@@ -23,6 +23,13 @@ impl<S: Suite> Fanout<S> {
         self.to.iter().map(|&(peer, _)| peer)
     }
 
+    /// Begins to load the key that `seal` will use.
+    pub fn read_ahead(&self, place: usize) {
+        if let Some(link) = self.to.get(place).and_then(|(peer, _)| self.links[peer.index()].as_ref()) {
+            S::read_ahead(&link.cipher);
+        }
+    }
+
     /// Writes the datagram for the peer at `place` into `out`, and returns where it goes and its length.
     pub fn seal(&self, place: usize, out: &mut [u8; MAX_DATAGRAM_BYTES]) -> (SocketAddrV4, usize) {
         let (peer, counter) = self.to[place];

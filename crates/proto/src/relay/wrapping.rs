@@ -92,6 +92,13 @@ impl Wrappings {
         Some(self.labels[usize::from(*group)].relay.len() + watching)
     }
 
+    pub fn read_ahead(&self, payload: u16) {
+        if let Some(Wrapping { group, watch }) = self.by_payload.get(usize::from(payload)) {
+            let labels = &self.labels[usize::from(*group)];
+            evencast_arith::read_ahead(&if watch.is_some() { &labels.spare } else { &labels.relay }[..]);
+        }
+    }
+
     pub fn prefix(&self, payload: u16) -> Option<Vec<u8>> {
         let mut out = Vec::with_capacity(self.prefix_bytes(payload)?);
         let Wrapping { group, watch } = self.by_payload[usize::from(payload)];
