@@ -15,6 +15,10 @@ use crate::wire::notice::Notice;
 const NOTICE_SLACK: Duration = Duration::from_millis(2);
 /// A batch closes this much before it has to for its auction, in case the core wakes late.
 const CLOSING_SLACK: Duration = Duration::from_millis(3);
+/// The most of an order's wait for its batch that counts towards its hold.
+const MOST_SERVED: Duration = Duration::from_millis(4);
+/// A batch that is held is booked this much before it has to be, in case the core wakes late.
+pub(crate) const BOOKING_SLACK: Duration = Duration::from_millis(3);
 /// Up to this many clerks, each gets a notice twice. So few cannot spare one that has lost it.
 const TWICE_UP_TO: usize = 10;
 /// More than one turn of a driver can bring.
@@ -67,10 +71,30 @@ impl Hold {
         let Some(agreed) = self.venue_reach.filter(|_| !self.is_skipped) else { return Duration::ZERO };
         let roster = &context.roster;
         let reach = roster.tape().hold.unwrap_or(agreed.min(roster.rules().max_delay));
+        reach.max(self.way_to_clerks(context, planner)) + Self::margin(context)
+    }
+
+    fn way_to_clerks(&self, context: &Context, planner: &Planner) -> Duration {
         let delays = self.clerks.iter().map(|&id| planner.audience.known_delay(id));
         // One way of a route can take nearly all of the longest round trip.
-        let notice_delay = self.notice_delay.min(2 * roster.rules().max_delay);
-        delays.fold(reach.max(notice_delay), Duration::max) + Self::margin(context)
+        delays.fold(self.notice_delay.min(2 * context.roster.rules().max_delay), Duration::max)
+    }
+
+    /// How much of the hold an order may serve before its batch closes: what neither notices nor copies need. An auction
+    /// has no use for that. A node that is behind may need it all, and one that has yet to time a clerk cannot tell.
+    pub fn slack(&self, route: Route, context: &Context, planner: &Planner) -> Duration {
+        let is_timed = |&id: &NodeId| {
+            id == context.me || !context.is_up(id) || !planner.audience.known_delay(id).is_zero()
+        };
+        if !context.roster.tape().auction.is_zero()
+            || !context.lag.is_zero()
+            || !self.clerks.iter().all(is_timed)
+        {
+            return Duration::ZERO;
+        }
+        let for_notices = self.way_to_clerks(context, planner) + Self::margin(context);
+        let needed = for_notices.max(planner.lead(route) + BOOKING_SLACK);
+        self.length(context, planner).saturating_sub(needed).min(MOST_SERVED)
     }
 
     /// How long a notice takes to reach a quorum of the clerks, or all that could vouch for its batch if they are fewer. A
@@ -90,17 +114,18 @@ impl Hold {
         delays.pop().unwrap_or_default()
     }
 
-    /// `ready` is how long the batch will take to reach the disk. Its instant is not before `floor`.
+    /// `ready` is how long the batch will take to reach the disk, and its orders have `served` that much of their hold.
+    /// Its instant is not before `floor`.
     pub fn landing(
         &self,
         now: Now,
-        ready: Duration,
+        (ready, served): (Duration, Duration),
         floor: WallTime,
         route: Route,
         context: &Context,
         planner: &Planner,
     ) -> Landing {
-        let soonest = self.soonest(now, ready, route, context, planner);
+        let soonest = self.soonest(now, (ready, served), route, context, planner);
         let stamp = soonest.stamp.max(floor);
         let stamp = if self.is_skipped { stamp } else { context.roster.tape().next_auction(stamp) };
         if stamp == soonest.stamp {
@@ -114,7 +139,7 @@ impl Hold {
     fn soonest(
         &self,
         now: Now,
-        ready: Duration,
+        (ready, served): (Duration, Duration),
         route: Route,
         context: &Context,
         planner: &Planner,
@@ -122,7 +147,7 @@ impl Hold {
         let named_sooner = now.wall - planner.stamp(now, now.mono);
         let spare = match self.length(context, planner) {
             Duration::ZERO => Duration::ZERO,
-            hold => (hold + named_sooner).saturating_sub(planner.lead(route)),
+            hold => (hold + named_sooner).saturating_sub(planner.lead(route) + served),
         };
         let instant = planner.forecast(now.mono + ready.max(spare), route);
         Landing { spare, instant, stamp: planner.stamp(now, instant) }
@@ -138,7 +163,7 @@ impl Hold {
     ) -> Option<Auction> {
         let rules = Some(context.roster.tape()).filter(|it| !it.auction.is_zero() && !self.is_skipped)?;
         let slowest = if planner.borrowing.is_some() { Route::Split } else { Route::Relayed };
-        let soonest = self.soonest(now, ready, slowest, context, planner).stamp;
+        let soonest = self.soonest(now, (ready, Duration::ZERO), slowest, context, planner).stamp;
         let stamp = rules.next_auction(soonest);
         Some(Auction { stamp, last_call: now.mono + (stamp - soonest).saturating_sub(CLOSING_SLACK) })
     }

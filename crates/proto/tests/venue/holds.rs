@@ -227,3 +227,31 @@ fn a_node_takes_no_more_for_an_auction_than_reaches_the_clerks_in_time() {
         );
     }
 }
+
+/// How long each of a steady flow of orders from `node` was held, in us, beyond what a lone one is.
+fn extra_holds_us(node: usize) -> Vec<i64> {
+    let mut net = holding();
+    let mut submitted = Vec::new();
+    for pause in [ms(400)].into_iter().chain([ms(1) / 4; 400]) {
+        submitted.push((net.clock(node).wall, net.publish(node, 1, 20, pause)[0].0));
+    }
+    net.run(ms(400));
+    for (arrived, notice) in CLERKS.into_iter().flat_map(|clerk| notices(&mut net, clerk)) {
+        assert!(notice.instant - arrived.wall >= ms(11), "{notice:?}");
+    }
+    assert!((0..7).flat_map(|node| net.lags(node)).all(|lag| lag < ms(1)));
+    let headers = net.nodes[1].reads.iter().map(|it| it.1.header()).filter(|it| it.publisher == id(node));
+    let hold_us = |(at, sequence)| {
+        headers.clone().find(|it| it.end() > sequence).unwrap().instant.nanos_after(at) / 1000
+    };
+    let holds = Vec::from_iter(submitted.into_iter().map(hold_us));
+    holds[1..].iter().map(|it| it - holds[0]).collect()
+}
+
+#[test]
+fn the_wait_for_a_batch_counts_towards_the_hold_only_as_far_as_its_notices_allow() {
+    let [inland, at_the_edge] = [4, 0].map(extra_holds_us);
+    let mean = inland.iter().sum::<i64>() / inland.len() as i64;
+    assert!(mean.abs() < 100 && inland.iter().all(|it| it.abs() <= 1600), "{inland:?}");
+    assert!(at_the_edge.iter().all(|it| (-100..=3100).contains(it)), "{at_the_edge:?}");
+}
