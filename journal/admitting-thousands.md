@@ -43,7 +43,18 @@ The test `brief_and_full_reviews_compared` in `testbed/world/tests/admission.rs`
 
 Half of the wider prefixes end at the true broadcast address, which no probe can tell from the truth.
 
-Both reviews object to some true facts: up to 11 objections among 1,800 sites, of which up to 4 were contradictions. We reviewed such sites again by themselves, and all but one kind came back in the full review too. That kind was a busy router that seemed foreign to eight hosts of one venue. The sweep now passes over a router that is foreign to under a quarter of its hosts, but that venue still has four false contradictions. A second, full review of each objection is not built: it would cost up to 150 s, and clear only those.
+At first both reviews contradicted some true facts, up to 4 among 1,800 sites. We had planned a second, full review of each objection. Printing them showed that each took a lack of evidence for evidence:
+
+| False contradiction | Cause | Now |
+|---|---|---|
+| A host is routed out of its subnet | Its ECMP branch had a busy router, so the samples on that branch were silent, and the rest seemed to agree | Silence counts as a possible branch |
+| An address that ends in 255 is swallowed | A filter, which went unproven since the router was too busy to answer the control | It is only suspect, unless the stated broadcast address draws an answer |
+| Another address is swallowed | Among thousands, a few lost three replies by chance, and "insisting" sent nothing to an overbooked router. It showed once the other fixes had moved the timing | Three trials |
+| A last link of 200 us is too long | The hop before it answered later than the router behind it | A link that is within the slack cannot be contradicted |
+
+Our first fix for the second dropped that objection altogether, and found none of the 20 wide subnets on `clean`, against 10. The fixes as they are find about as many lies as before: 905 of 1,200 on seeds 1 to 4, against 906.
+
+Those twelve venues now have no contradiction, where two had four each. Of 18 new ones, on seeds 5 to 10, two have some, both on `routed`. In one, four sites lose an anchor that is "not above the last link, or else slow". In the other, three last links are too long "unless the hop is slow". The model has slow routers that no provider states, which no probe can tell from those lies, but we have not checked that these are such. Up to 48 facts were only suspect, nearly all for slow hops. On seed 5 of `routed`, one router got 142 probes in a second, which is over the budget of 100 (157.1).
 
 Apart from probing, `four_thousand_requests_make_one_roster` runs every command from the provider's signature to the signed roster. That took 114 s in all, with a debug build on a crowded machine. No real network of that size has been reviewed.
 

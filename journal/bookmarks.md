@@ -19,6 +19,8 @@ A bookmark is a reader's input to code that used to see only a node's. A cursor 
 
 The JavaScript subscriber passes the subscribers' cases of `test_every_client.py` and `test_plain_copies.py`. `test_bookmarks.py` kills or stops its node and the writer's in mid-flow, while it resumes from a saved bookmark every 150 orders.
 
+At 20,000 orders/s from one publisher, a subscriber in Node had all of 40 s with no lost connection, 2 ms after their instants at the median and 13 ms at worst among those sampled. It took 0.4 cores, and its largest bookmark had 1.2 MB. That was one run, in the profile `dev`. Thousands of publishers have not been tried.
+
 **Python's copy of the rules stays.** A released program may name a node of the last release among its endpoints, reads `cursor`, and expects `save()` to give a cursor that is exact after each event. A bookmark gives none of those.
 
 ## The filter

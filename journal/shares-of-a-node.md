@@ -40,15 +40,15 @@ The ration already cut the busiest publishers to one level, and took nothing fro
 
 At first a share was a member's, and a firm had the sum of its members'. We thought that an assessor could not divide one allowance among a firm's nodes, since it judges only some publishers. That was wrong: it reads every publisher's batches, and only *tells* some. So it now fills twice, first among the firms and then among each firm's nodes. Of a firm that is within its share, each node may send what the busiest would if all grew by one factor. So an idle node can take over from its sister at once.
 
-`clients/python/tools/shares.py` overloads 13 real daemons. Eight only receive, and share one core. Four flood with 20,000 orders/s each, three of them for one firm. A maker sends 50 quotes a second through a node of its own, and 50 through the lone flooder's with another token. These are single runs of 12 s, in the profile `dev`.
+`clients/python/tools/shares.py` overloads 13 real daemons. Eight only receive, and share one core. Four flood with 20,000 orders/s each, three of them for one firm. A maker sends 50 quotes a second through a node of its own, and 50 through the lone flooder's with another token. Each run counts 12 s. The two of today's were in the profile `dev`, and the one of 2479c4be in `release`, so only their ratios compare.
 
-| Roster | Three nodes, orders/s | One node | Quotes refused, at its own node and at the flooder's |
-|---|---|---|---|
-| No firm named, as all were treated before | 21,853 | 7,311 | 0 and 0 of 545 |
-| Shares 1 to 1 | 15,931 | 15,757 | 0 and 0 of 561 |
-| Shares 1 to 4 | 5,625 | 18,415, of the 20,000 that it was offered | 0 and 0 of 557 |
+| Roster | Three nodes to one, at 2479c4be | Now, in orders/s | Quotes refused at the flooder's node, at 2479c4be | Now |
+|---|---|---|---|---|
+| No firm named | 2.96 | 21,853 to 7,311, and 21,580 to 7,102 | 92 of 527 | 0 |
+| Shares 1 to 1 | 2.99 | 15,931 to 15,757, and 15,558 to 15,868 | 72 of 547 | 0 |
+| Shares 1 to 4 | 1.79 | 5,625 to 18,415, and 6,270 to 19,576 | 3 of 549 | 0 |
 
-Every flooding node refused thousands of orders for its ration, and the maker's none.
+With a share of 4, the lone node gets nearly all that it is offered. Every other flooding node refused thousands of orders for its ration. The maker's own node refused none in any run.
 
 Our first rig put five daemons on one core. There the same rosters gave 2.7, 1.7 and 1.05 to 1, and the maker's own node refused up to 6% of its quotes, none for its ration. A publisher that is itself starved refuses for other causes, and forgoes part of its ration. So shares divide what the *receivers* can take, and cannot protect a firm whose own host is overloaded. They also hold only the nodes that heed their rations. What an altered node sends is bounded by the venue's rate and by the intake, both of which still go by node.
 

@@ -26,3 +26,21 @@ The reader searches the tape backwards in doubling stretches, with a prefix that
 Our first draft let any publishing token attest. A clerk's retail gateway would then have had that clerk's vote. Attesting now has its own scope, which cannot trade.
 
 The archive serves a file by its hash, and does not check it. Whoever may write to that folder could have linked the archive's TLS key into it, so links are not followed.
+
+## How long a start takes
+
+The aim is a minute, on a tape of any age. `examples/book/late_start.py` makes up an archive's blocks at 20,000 orders/s, drops them from the cache, and starts the example book from a snapshot that is 30 s old. These are from the profile `dev`, on a shared machine.
+
+| Tape | Book | Restoring | Replaying 30 s | Live, by calculation |
+|---|---|---|---|---|
+| 2 minutes, on busy cores | As at 2479c4be | 1.0 and 1.4 s | 49 and 53 s | Never |
+| The same | Now | 1.3 and 1.7 s | 9 and 14 s | After 15 and 30 s |
+| 90 minutes, 108 million orders, on quieter cores | Now | 0.4 to 0.5 s | 2.4 to 3.1 s | After 3 to 4 s |
+
+Beside two running nodes and an archive, at that rate, a new book was live after 3.8 to 5.1 s in three runs, each begun just before a snapshot was due.
+
+We expected the search or the archive to scan, and neither does: files are found by name, and the archive opened in 0.1 s. It was the book. It kept each id for ten minutes, which is 12 million at that rate, and wrote them all for each second *of the tape*, even while catching up. Those ids guarded against a retry after a lost disk, which the tape now has only once. So they are gone, and the book saves by its host's clock.
+
+What is left is the engine's own speed. If it replays k times as fast as the venue trades, it is live after the snapshot's age over k - 1. One scan remains: to find that *no* snapshot is attested took 40 s on the long tape, and is bounded by 131,072 blocks. Such an engine must replay the whole tape anyway, so an index would not help it.
+
+The made-up orders are short and come in batches of 100, so that 90 minutes fit in 4 GB. The search reads at most about twice the snapshot's age, which with orders of 200 bytes is about 300 MB.

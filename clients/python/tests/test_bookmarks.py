@@ -107,3 +107,49 @@ def test_the_node_leaves_out_the_other_orders_and_a_cursor_still_moves_past_them
         "1 to 255 bytes",
     ]
     assert [part in line for part, line in zip(expected, told, strict=True)] == [True] * 7, told
+
+
+FOLLOWS = """
+const subscriber = await Subscriber.connect(urls, { start: process.argv[3] });
+try {
+  for await (const it of subscriber) {
+    if (["order", "abandoned", "disconnected", "live"].includes(it.type)) print([it.type, it.text, it.repeat]);
+    if (it.text === "end") subscriber.close();
+  }
+} catch (error) {
+  print([error.constructor.name, error.message.includes("diverged")]);
+}
+subscriber.close();
+"""
+
+
+def test_one_that_has_read_another_version_undoes_it_or_fails_if_it_cannot(venue: Venue) -> None:
+    with Subscriber(venue.unix(1)) as subscriber, Publisher(venue.unix(0)) as publisher:
+        publisher.publish(b"buy")
+        order, saved = next(subscriber.orders()), subscriber.save()
+        publisher.publish(b"end")
+    memory = saved["memory"][str(order.publisher)]
+    memory["last"]["batch"], memory["recent"][0]["orders"] = "0" * 32, "A" * 27 + "="
+    for confirmed, expected in [
+        (order.sequence, [["abandoned", None, None], ["order", "buy", None], ["order", "end", None]]),
+        (None, [["Rejected", True]]),
+    ]:
+        memory["confirmed"] = confirmed
+        with run_node(FOLLOWS, f"ws://{venue.tcp(1)}", "", json.dumps(saved)) as program:
+            assert [it for it in map(json.loads, program.stdout or ()) if it[0] != "live"] == expected
+
+
+def test_it_leaves_a_node_that_is_cut_off_for_one_that_is_not() -> None:
+    with (
+        Venue(5) as venue,
+        run_node(FOLLOWS, f"ws://{venue.tcp(4)},ws://{venue.tcp(1)}", "", "now") as program,
+    ):
+        try:
+            told = (json.loads(it)[0] for it in program.stdout or ())
+            assert next(told) == "live"
+            venue.run("venue remove node-4")
+            assert "disconnected" in told
+            venue.run(f"publish end --timeout 60 --api {venue.unix(0)}")
+            assert "order" in told
+        finally:
+            program.kill()

@@ -4,11 +4,12 @@ import json
 import subprocess
 import sys
 from collections.abc import Callable, Iterator
+from itertools import islice
 from pathlib import Path
 
 import pytest
 from secure import Secure, wait_until
-from venue import Venue
+from venue import BINARY, Venue
 
 import evencast
 from evencast import Block, ChangeKind, MemberChange, Publisher, Refused, Rejected, Snapshot, Tape
@@ -207,3 +208,31 @@ def test_usage_names_the_heavy_firm_and_its_share() -> None:
         sequence = heavy.publish(b"evidence")
         batch = evencast.fetch_batch(venue.ids[1], sequence, venue.unix(1))
         evencast.verify_batch(batch, venue.directory / "venue.toml")
+
+
+def test_every_node_tells_of_a_barred_member_once_in_the_same_block(tmp_path: Path) -> None:
+    (matrix := tmp_path / "city.csv").write_text(",East,West\nEast,0,1\nWest,1,0\n")
+    words = f"lab up --nodes 7 --listed --attack equivocate --dir {tmp_path}/lab --rtt-matrix {matrix}"
+    with subprocess.Popen([BINARY, *words.split()], stdout=subprocess.PIPE) as lab:
+        try:
+            assert any(b"The venue is ready" in line for line in lab.stdout or ())
+            nodes = json.loads((tmp_path / "lab/lab.json").read_text())["nodes"]
+            [cheat], honest = (
+                [it for it in nodes if it["colluder"]],
+                [it for it in nodes if not it["colluder"]],
+            )
+            with Publisher(cheat["api"]) as publisher:
+
+                def is_barred() -> bool:
+                    publisher.submit(b"buy")
+                    return bool(publisher.health and publisher.health.refusal == "barred")
+
+                wait_until(is_barred)
+            with Tape(honest[0]["api"], start=1) as tape:
+                block = next(it for it in tape if it.changes)
+            assert block.changes == [MemberChange(cheat["id"], ChangeKind.BARRED, cheat["id"])]
+            for node in honest[1:]:
+                with Tape(node["api"], start=block.number) as tape:
+                    assert [it.changes for it in islice(tape, 3)] == [block.changes, [], []]
+        finally:
+            lab.terminate()
