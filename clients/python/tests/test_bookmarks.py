@@ -113,7 +113,7 @@ FOLLOWS = """
 const subscriber = await Subscriber.connect(urls, { start: process.argv[3] });
 try {
   for await (const it of subscriber) {
-    if (["order", "abandoned", "disconnected", "live"].includes(it.type)) print([it.type, it.text, it.repeat]);
+    if (/^(order|abandoned|disconnected|live)$/.test(it.type)) print([it.type, it.text, it.repeat]);
     if (it.text === "end") subscriber.close();
   }
 } catch (error) {
