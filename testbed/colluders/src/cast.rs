@@ -13,6 +13,17 @@ use crate::seats::seat;
 
 /// The venue with its colluders seated, and their coalition if they attack in this `variant`.
 pub fn cast(options: &RunOptions, variant: Variant) -> anyhow::Result<(Venue, Option<Coalition>)> {
+    let (mut venue, coalition) = cast_unreviewed(options, variant)?;
+    venue.admit(|| Applicants::of(coalition.as_ref()));
+    Ok((venue, coalition))
+}
+
+/// The same coalition, without the signers' review of the sites, which takes most of the time in a large venue.
+pub fn coalition(options: &RunOptions, variant: Variant) -> anyhow::Result<Option<Coalition>> {
+    Ok(cast_unreviewed(options, variant)?.1)
+}
+
+fn cast_unreviewed(options: &RunOptions, variant: Variant) -> anyhow::Result<(Venue, Option<Coalition>)> {
     let mut venue = Venue::build(options)?;
     if variant == Variant::Rejittered {
         venue.network.set_jitter_seed(!options.seed);
@@ -21,7 +32,6 @@ pub fn cast(options: &RunOptions, variant: Variant) -> anyhow::Result<(Venue, Op
     venue.form_districts();
     let attacking = seated.filter(|_| variant == Variant::Attacked);
     let coalition = attacking.map(|(seats, attack)| Coalition::form(&attack, &mut venue, seats));
-    venue.admit(|| Applicants::of(coalition.as_ref()));
     Ok((venue, coalition))
 }
 

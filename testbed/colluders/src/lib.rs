@@ -30,7 +30,7 @@ mod watchers;
 
 pub use applicants::Applicants;
 pub use attack::{Attack, AttackError, Tactic};
-pub use cast::{attack_of, cast};
+pub use cast::{attack_of, cast, coalition};
 pub use coalition::Coalition;
 pub use fiction::{Fiction, ForgedHop, Response, link_peer};
 pub use host::{Fate, Host, HostOutput};

@@ -1,7 +1,7 @@
 //! Where colluders sit. A seat is the same in both twin runs, so that gain measures only the lying.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fmt;
 use std::net::Ipv4Addr;
 use std::time::Duration;
@@ -137,11 +137,12 @@ fn most_exposed(network: &Network, honest: &[HostId]) -> Vec<HostId> {
 
 /// With their counts of orders, most first.
 pub(crate) fn busiest_publishers(venue: &Venue) -> Vec<(u64, NodeId)> {
-    let mut orders_by = BTreeMap::<NodeId, u64>::new();
+    let mut orders_by = vec![0; venue.colludes.len()];
     for order in &venue.orders {
-        *orders_by.entry(order.publisher).or_default() += 1;
+        orders_by[order.publisher.index()] += 1;
     }
-    let mut busiest: Vec<_> = orders_by.into_iter().map(|(publisher, orders)| (orders, publisher)).collect();
+    let mut busiest: Vec<_> =
+        orders_by.into_iter().zip(venue.ids()).filter(|&(orders, _)| orders > 0).collect();
     busiest.sort_unstable_by(|a, b| b.cmp(a));
     busiest.truncate(PUBLISHERS_WEIGHED);
     busiest

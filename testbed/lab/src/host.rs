@@ -38,12 +38,13 @@ pub(crate) struct Cue {
     pub withholds: bool,
 }
 
-/// The whole of `evencast lab host`. Only a colluder builds the cast, which takes a while in a large venue.
+/// The whole of `evencast lab host`. Only a colluder forms the coalition, which takes a while in a large venue.
 pub fn run_host(directory: &Path, node: NodeId, colludes: bool) -> anyhow::Result<()> {
     evencast_node::init_logging()?;
     let files = Files::new(directory.to_owned());
     let script: Script = serde_json::from_slice(&std::fs::read(files.script())?)?;
-    let coalition = if colludes { script.cast()?.coalition } else { None };
+    let coalition =
+        if colludes { evencast_colluders::coalition(&script.options, script.variant)? } else { None };
     let kind: EstimatorKind = script.options.estimator.to_string().parse()?;
 
     let wall_step_ns = Arc::new(AtomicI64::new(0));
