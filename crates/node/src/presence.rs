@@ -12,6 +12,8 @@ const TICK: Duration = Duration::from_millis(100);
 const TICK_WHILE_BEHIND: Duration = Duration::from_millis(500);
 const PATIENCE: Duration = Duration::from_secs(1);
 const TRIES: u8 = 3;
+/// The most times that a slow peer is waited for again, after the last try.
+const MOST_GRACE: u8 = 15;
 /// No peer is visited more often.
 const REST: Duration = Duration::from_secs(2);
 /// Failures come together, so each change earns this many visits at once. That sweeps a large venue in seconds.
@@ -26,6 +28,9 @@ struct Path {
     tries: u8,
     small_answers: u8,
     rest_until: Instant,
+    /// How much longer than `PATIENCE` its last try is waited for, in multiples of that, and how much of it is left.
+    grace: u8,
+    grace_left: u8,
 }
 
 #[derive(Default)]
@@ -47,7 +52,14 @@ impl Presence {
     pub fn handle_answer(&mut self, peer: NodeId, is_full: bool) {
         let Some(path) = self.paths.get_mut(peer.index()) else { return };
         path.small_answers = path.small_answers.saturating_add(1);
-        if is_full {
+        if !is_full {
+            return;
+        }
+        if path.tries == 0 && path.reach != Reach::Whole {
+            // The path was only slow. If that earned visits, a slow venue would be sent more, and so grow slower.
+            (path.reach, path.grace) = (Reach::Whole, (2 * path.grace + TRIES).min(MOST_GRACE));
+        } else {
+            path.grace = path.grace.saturating_sub((path.tries == 1).into());
             self.conclude(peer, Reach::Whole);
         }
     }
@@ -75,6 +87,10 @@ impl Presence {
         while let Some((_, peer)) = self.waiting.pop_front_if(|(until, _)| *until <= now) {
             match self.paths[peer.index()] {
                 Path { tries: 0, .. } => {}
+                Path { tries: TRIES, grace_left: 1.., .. } => {
+                    self.paths[peer.index()].grace_left -= 1;
+                    self.waiting.push_back((now + PATIENCE, peer));
+                }
                 Path { tries: TRIES, small_answers: 2.., .. } => self.conclude(peer, Reach::Narrow),
                 Path { tries: TRIES, .. } => self.conclude(peer, Reach::Silent),
                 _ => self.ask(now, peer, &mut echoes),
@@ -106,7 +122,7 @@ impl Presence {
         let path = &mut self.paths[peer.index()];
         echoes.push((peer, true));
         echoes.extend((path.tries > 0).then_some((peer, false)));
-        (path.tries, path.rest_until) = (path.tries + 1, now + REST);
+        (path.tries, path.rest_until, path.grace_left) = (path.tries + 1, now + REST, path.grace);
         self.waiting.push_back((now + PATIENCE, peer));
     }
 
@@ -122,6 +138,26 @@ impl Presence {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn answers_that_come_late_do_not_keep_the_echoes_at_their_highest_rate() {
+        let ids: Vec<_> = (1..=1000).map(NodeId).collect();
+        let (mut presence, mut now, mut on_the_way) = (Presence::default(), Instant::ZERO, VecDeque::new());
+        let mut sent = [0; 5];
+        for tick in 0..600 * sent.len() {
+            now += TICK;
+            for echo in presence.poll(now, &ids, |_| true) {
+                sent[tick / 600] += 1;
+                on_the_way.push_back((now + 5 * PATIENCE, echo));
+            }
+            while let Some((_, (peer, is_full))) = on_the_way.pop_front_if(|it| it.0 <= now) {
+                presence.handle_answer(peer, is_full);
+            }
+        }
+        // One visit a tick, with all its tries.
+        assert!(sent[4] <= 600 * 5, "{sent:?}");
+        assert!(ids.iter().all(|&peer| presence.reach(peer) == Reach::Whole));
+    }
 
     #[test]
     fn a_large_venue_is_followed_as_paths_break_narrow_and_mend() {
