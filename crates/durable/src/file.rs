@@ -104,7 +104,9 @@ impl DurableFile {
         let covered = self.progress().unsynced.len();
         self.disk.sync(&self.file).inspect_err(|it| drop(self.poison.set((it.kind(), it.to_string()))))?;
         let mut progress = self.progress();
-        progress.unsynced = progress.unsynced[covered..].to_vec();
+        // It keeps room for as much again, since fresh pages cost more than the copy into them.
+        progress.unsynced.drain(..covered);
+        progress.unsynced.shrink_to(4 * covered);
         progress.synced += covered as u64;
         Ok(progress.synced)
     }

@@ -16,6 +16,9 @@ use rustc_hash::FxHashMap;
 const MOST_BYTES: usize = 64 << 20;
 /// What a batch takes in memory beyond its bytes.
 const OVERHEAD_BYTES: usize = 256;
+const CACHE_LINE_BYTES: usize = 64;
+/// The processor fetches the rest of a long batch by itself.
+const LINES_AHEAD: usize = 8;
 const READS_PER_TURN: usize = 64;
 /// By the tape's time. A batch that has waited so long will hardly be placed, and the log still has it.
 const KEEP_FOR: Duration = Duration::from_secs(5);
@@ -51,7 +54,8 @@ impl AtHand {
             for record in self.records.drain(..) {
                 let Record::Batch { batch, .. } = record else { continue };
                 let (publisher, last) = (batch.header().publisher, batch.header().end());
-                if last > cut.end(publisher) {
+                // Its time shows that nearly every batch is unplaced, which spares a look at the heads.
+                if batch.header().instant > end || last > cut.end(publisher) {
                     self.bytes += size(&batch);
                     self.bytes -= self.batches.insert((publisher, last), batch).as_ref().map_or(0, size);
                 }
@@ -64,6 +68,16 @@ impl AtHand {
 
     pub fn get(&self, publisher: NodeId, end: Sequence) -> Option<&Batch> {
         self.batches.get(&(publisher, end))
+    }
+
+    /// They were last touched a block's time to finality ago. Each loop's reads overlap, since none waits for another.
+    pub fn read_ahead(&self, places: &[(NodeId, Sequence)]) {
+        let batches = Vec::from_iter(places.iter().filter_map(|place| self.batches.get(place)));
+        batches.iter().for_each(|batch| batch.read_ahead());
+        for batch in batches {
+            let lines = batch.bytes().iter().step_by(CACHE_LINE_BYTES).take(LINES_AHEAD);
+            std::hint::black_box(lines.fold(0, |all, byte| all ^ byte));
+        }
     }
 
     pub fn handle_placed(&mut self, certified: &Certified) {

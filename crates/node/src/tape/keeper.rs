@@ -10,7 +10,7 @@ use std::time::Duration;
 use evencast_proto::batch::Batch;
 use evencast_proto::{Final, Production, SecretKey, TapePace};
 use evencast_replica::{ASK_EVERY, Claims, Note, Peer, Reader, Replica, Stream, VenueTime, parts_among};
-use evencast_tape::Certified;
+use evencast_tape::{Bench, Certified};
 use evencast_types::{Instant, NodeId, Now, Roster, Sequence, WallTime};
 
 use super::at_hand::AtHand;
@@ -99,6 +99,10 @@ impl Stream for Logged<'_> {
             .or_else(|| logged().filter(|batch| batch.header().end() == end).map(Cow::Owned))
     }
 
+    fn read_ahead(&self, places: &[(NodeId, Sequence)]) {
+        self.2.read_ahead(places);
+    }
+
     fn has_started(&self) -> bool {
         self.1.has_met_peers
     }
@@ -172,8 +176,7 @@ impl Keeper {
         match input {
             Input::Outlook(outlook) => {
                 self.replica.set_roster(Arc::clone(&outlook.roster));
-                let ids = |it: &Outlook| Vec::from_iter(it.peers.iter().map(|it| it.0));
-                if ids(&outlook) != ids(&self.outlook) {
+                if !outlook.peers.iter().map(|it| it.0).eq(self.outlook.peers.iter().map(|it| it.0)) {
                     self.listed_at = Instant::ZERO;
                 }
                 (self.outlook, self.tended_at) = (outlook, Instant::ZERO);
@@ -300,9 +303,10 @@ impl Keeper {
         if now >= self.tended_at + TEND_EVERY || is_handover {
             self.tended_at = now;
             self.keep_time(now);
-            self.keep_terms(now);
+            let bench = self.replica.ledger().bench(&self.outlook.roster);
+            self.keep_terms(now, bench.as_ref());
             self.keep_clerk(now);
-            self.publish_status(now);
+            self.publish_status(now, bench.as_ref());
             self.desk.pace.store(Arc::new(self.pace(now)));
         }
         let has_batches = self.clerking.feed(&self.desk, &self.setup.log, self.replica.ledger());
@@ -408,10 +412,10 @@ impl Keeper {
         self.terms.notice_delay.max(self.outlook.own_reach)
     }
 
-    fn keep_terms(&mut self, now: Instant) {
+    fn keep_terms(&mut self, now: Instant, bench: Option<&Bench>) {
         let Outlook { roster, own_reach, peers, .. } = &self.outlook;
         let mut clerks = roster.clerks().to_vec();
-        let bench = Vec::from_iter(self.replica.ledger().bench(roster).iter().flat_map(|it| it.ids()));
+        let bench = Vec::from_iter(bench.iter().flat_map(|it| it.ids()));
         clerks.extend(&bench);
         clerks.sort_unstable();
         clerks.dedup();
@@ -467,13 +471,11 @@ impl Keeper {
         clerking.poll_members(now, opened_by, desk);
     }
 
-    fn publish_status(&mut self, now: Instant) {
-        let bench = self.replica.ledger().bench(&self.outlook.roster);
+    fn publish_status(&mut self, now: Instant, bench: Option<&Bench>) {
         // With no bench, a restart has named a block that no peer has.
         let has_roster = self.outlook.roster.number() >= self.replica.ledger().tip().term().1;
-        let is_stranded =
-            bench.as_ref().map_or(has_roster && self.replica.trouble().is_none(), |it| it.is_stranded())
-                || self.clerking.awaits_signers();
+        let is_stranded = bench.map_or(has_roster && self.replica.trouble().is_none(), |it| it.is_stranded())
+            || self.clerking.awaits_signers();
         if !is_stranded || !self.replica.is_caught_up() || !self.unsynced.is_empty() {
             self.hopeful_at = now;
         }
@@ -495,8 +497,8 @@ impl Keeper {
                 .then(|| self.replica.ledger().tip().committee),
             needs_restart: now >= self.hopeful_at + HOPELESS_AFTER,
             ahead_ms: self.time.lead().as_millis() as u64,
-            clerks: bench.as_ref().map_or(0, |it| it.ids().count()),
-            quorum: bench.as_ref().map_or(0, |it| it.quorum()),
+            clerks: bench.map_or(0, |it| it.ids().count()),
+            quorum: bench.map_or(0, |it| it.quorum()),
             clerks_down: bench
                 .iter()
                 .flat_map(|it| it.ids())

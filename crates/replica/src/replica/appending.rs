@@ -115,6 +115,7 @@ impl<S: Suite> Replica<S> {
         }
         let brief =
             Entry::decode_brief(bytes).filter(|it| it.0.first() == self.ledger.blocks()).ok_or(Malformed)?;
+        stream.read_ahead(&brief.0.walk(&mut Default::default(), self.ledger.cut()));
         Ok(Entry::from_brief(&brief, &self.ledger, |publisher, end| stream.batch_ending(publisher, end)))
     }
 
