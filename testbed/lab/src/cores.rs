@@ -136,10 +136,11 @@ impl Cores {
         std::thread::scope(|scope| scope.spawn(pinned).join()).unwrap_or_else(|panic| resume_unwind(panic))
     }
 
-    /// Lowers the calling thread, which is to start so many `daemons`, if they could starve a hub that shares their cores.
-    /// The scheduler gives each runnable thread an equal share, and a late hub makes every node retry.
-    pub fn keep_daemons_below_hub(&self, daemons: usize) {
-        if !self.spin && daemons > DAEMONS_PER_SHARED_CORE * self.count {
+    /// Lowers the calling thread, which is to start so many `daemons`, if the hub shares their cores. The scheduler gives
+    /// each runnable thread an equal share, and a late hub makes every node retry. Other programs would gain on the daemons
+    /// too, so it is done only where they are very many, or the lab `has_the_computer`.
+    pub fn keep_daemons_below_hub(&self, daemons: usize, has_the_computer: bool) {
+        if !self.spin && (has_the_computer || daemons > DAEMONS_PER_SHARED_CORE * self.count) {
             let _ = set_priority(0, Priority::Nice);
         }
     }

@@ -181,7 +181,7 @@ impl Lab {
         let files = Files::new(std::path::absolute(setup.directory.unwrap_or_else(fresh_directory))?);
         let (lock, kept_disks) = directory::claim(files.root(), returned_to.is_some())?;
         let spawner = cores.on_nodes(|| {
-            cores.keep_daemons_below_hub(nodes);
+            cores.keep_daemons_below_hub(nodes, machines.count() > 1 && machines.turn_on_computer().1 == 1);
             Spawner::start(files.root())
         });
         let spawner = spawner.context("starting the lab's keeper")?;

@@ -27,6 +27,9 @@ use super::{LONGEST_SLEEP_NS, Record, Sent, Shared, courier};
 const FRAMES_PER_TURN: usize = 32;
 /// Frames that fall due wait for these.
 const FRAMES_PER_TURN_ALONE: usize = 8;
+/// A router that sleeps is not woken for this long after its last work, so that one wake-up serves many packets. Stamps hide
+/// that from the nodes, and most packets are for other machines, with milliseconds to spare.
+const NAP: Duration = Duration::from_micros(200);
 const CLOCK_CHECK_NS: u64 = 100_000_000;
 const MOST_LOSSES: usize = 1 << 22;
 const LARGEST_BUNDLE_BYTES: usize = 1 << 16;
@@ -136,6 +139,8 @@ impl Router {
             self.drain_colluder(node, checked_ns);
         }
         let most_frames = if self.rounds.have_couriers { FRAMES_PER_TURN } else { FRAMES_PER_TURN_ALONE };
+        let takes_naps = self.exchange.is_some() && self.shared.inlets.iter().all(Option::is_some);
+        let mut has_worked = false;
         while !self.shared.stopping.load(Ordering::Relaxed) {
             let now_ns = clock.now_ns();
             self.now_ns = now_ns;
@@ -164,10 +169,13 @@ impl Router {
                 *self.shared.sent.lock() = self.sent;
             }
             let is_idle = frames == 0 && !had_bundle;
+            has_worked |= !is_idle;
             if !self.rounds.have_couriers {
                 self.hand_over(is_idle);
             } else if is_idle && self.shared.spin {
                 courier::stand_in(self.rounds.plain.iter().map(Counter::round), now_ns, u64::MAX);
+            } else if is_idle && takes_naps && std::mem::take(&mut has_worked) {
+                std::thread::sleep(NAP);
             } else if is_idle {
                 let next_ns = self
                     .exchange
@@ -340,7 +348,7 @@ impl Router {
     fn post(&mut self, node: NodeId, due_ns: u64, packet: &[u8], edit: impl FnOnce(&mut [u8])) {
         let rank = self.shared.hosted.rank(node);
         // The host's kernel answers a probe at once, whatever its stamp says.
-        let is_bunched = !self.shared.are_timed[rank] && Datagram::parse(packet).is_some();
+        let is_bunched = !self.shared.are_timed[rank] && !is_probe(packet);
         let Rounds { plain, bunched, .. } = &mut self.rounds;
         let rounds = if is_bunched && !bunched.is_empty() { bunched } else { plain };
         let count = rounds.len();
