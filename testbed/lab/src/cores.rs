@@ -34,7 +34,6 @@ impl Couriers {
     /// due together. So the couriers' number sets the least head start that can be seen.
     fn among(self, cores: usize) -> usize {
         let wanted = match self {
-            Self::Exactly(0) => return 0,
             Self::Exactly(couriers) => couriers,
             Self::ForReads(per_s) if per_s <= LIGHT_READS_PER_S * cores as f64 && cores >= 32 => 12,
             Self::ForReads(_) => (cores / 4).min(6),
@@ -100,8 +99,7 @@ impl Cores {
 
     fn of(all: Vec<usize>, count: usize, pace: Pace, couriers: Couriers) -> Self {
         let spin = pace == Pace::Exact && all.len() >= FEWEST_TO_RESERVE;
-        // Only a router that spins can do a courier's work too.
-        let couriers = couriers.among(count).max(usize::from(!spin));
+        let couriers = couriers.among(count);
         let (nodes, hub) = if spin { all.split_at(all.len() - couriers - 1) } else { (&all[..], &all[..]) };
         let (nodes, hub) = (nodes.to_vec(), hub.to_vec());
         Self {

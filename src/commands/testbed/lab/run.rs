@@ -62,7 +62,7 @@ pub struct Args {
     /// Keep converged estimates here, and start from them in a later run of the same venue
     #[arg(long, value_name = "DIR")]
     state: Option<PathBuf>,
-    /// Threads that hand packets to the hosts. With 0 the router does, and the hub keeps one core [default: a quarter of the cores, at most 6; 12 for a light load on 32 cores]
+    /// Threads that hand packets to the hosts [default: a quarter of the cores, at most 6; 12 for a light load on 32 cores]
     #[arg(long, value_name = "THREADS")]
     couriers: Option<usize>,
     /// Share the machine: keep no core for the hub, and hide its lateness from the nodes. The figures are then less exact

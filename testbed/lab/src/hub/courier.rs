@@ -5,7 +5,6 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use super::Shared;
 use super::round::Round;
@@ -16,29 +15,11 @@ const HELP_AFTER_NS: u64 = 10_000;
 /// The router has packets of its own to see to, so it leaves a round to the couriers for this long.
 const STAND_IN_AFTER_NS: u64 = 30_000;
 
-const PORTER_AFTER_NS: u64 = 400_000;
-
 /// For a spinning router that has nothing else to do: one turn at the round that is most overdue, if any is.
-pub(super) fn stand_in<'a>(rounds: impl Iterator<Item = &'a Round>, now_ns: u64, until_ns: u64) {
+pub(super) fn stand_in<'a>(rounds: impl Iterator<Item = &'a Round>, now_ns: u64) {
     let overdue = rounds.map(|round| (round.due_ns().saturating_add(STAND_IN_AFTER_NS), round));
     if let Some((_, round)) = overdue.filter(|&(at_ns, _)| at_ns <= now_ns).min_by_key(|&(at_ns, _)| at_ns) {
-        round.take_turn(now_ns, until_ns);
-    }
-}
-
-/// Sleeps among the nodes, and hands over the bunches for which a router that has no courier finds no time.
-pub(super) fn run_porter(shared: &Shared, rounds: &[Arc<Round>]) {
-    let earliest = || rounds.iter().map(|round| (round.due_ns(), round)).min_by_key(|&(at_ns, _)| at_ns);
-    while !shared.stopping.load(Ordering::Relaxed) {
-        std::thread::sleep(Duration::from_nanos(PORTER_AFTER_NS));
-        let mut overdue_ns = PORTER_AFTER_NS;
-        while let now_ns = shared.clock.now_ns()
-            && let Some((_, round)) = earliest().filter(|it| it.0.saturating_add(overdue_ns) <= now_ns)
-            && !shared.stopping.load(Ordering::Relaxed)
-        {
-            round.take_turn(now_ns, u64::MAX);
-            overdue_ns = 0;
-        }
+        round.take_turn(now_ns);
     }
 }
 
@@ -52,7 +33,7 @@ pub(super) fn run(shared: &Shared, rounds: &[Arc<Round>], (place, couriers): (us
         let (at_ns, round) = turns.min_by_key(|&(at_ns, _)| at_ns).expect("every courier has a round");
         let now_ns = shared.clock.now_ns();
         if at_ns <= now_ns {
-            round.take_turn(now_ns, u64::MAX);
+            round.take_turn(now_ns);
         } else if shared.spin {
             std::hint::spin_loop();
         } else {

@@ -5,8 +5,6 @@
 //!                           ^ v                  `-> captures -> taps
 //!                        exchange <-> other machines' hubs
 //! ```
-//!
-//! With no courier, the router hands over the frames itself, so that the hub keeps only one core.
 
 mod agenda;
 mod capture;
@@ -41,13 +39,11 @@ use crate::machines::Machines;
 use crate::spans::Spans;
 use exchange::{Bundles, Exchange};
 use round::Round;
-use router::{Rounds, Router};
+use router::Router;
 
 const LONGEST_SLEEP_NS: u64 = 10_000_000;
 /// For each courier that spins. It can help with any that is not being served.
 const ROUNDS_PER_COURIER: usize = 4;
-/// A porter that loses its core holds up only one of these.
-const BUNCH_ROUNDS: usize = 8;
 const QUEUE_CHANGES: usize = 1024;
 /// Enough for all that the hosts send while the router is stalled for a few milliseconds.
 const RING_SLOTS_PER_MEMBER: usize = 256;
@@ -166,24 +162,14 @@ impl Hub {
 
         let (mut counters, mut feeds) = (Vec::new(), Vec::new());
         let couriers = cores.couriers;
-        let plain = (couriers * if spin { ROUNDS_PER_COURIER } else { 1 }).max(1);
-        let has_porter = couriers == 0 && shared.are_timed.contains(&false);
-        for _ in 0..plain + if has_porter { BUNCH_ROUNDS } else { 0 } {
+        for _ in 0..couriers * if spin { ROUNDS_PER_COURIER } else { 1 } {
             let sender = namespace.run(FrameSender::open)??;
             let (round, counter, feed) = Round::new(shared.clone(), sender, links.clone());
             hub.rounds.push(round);
             counters.push(counter);
             feeds.push(feed);
         }
-        feeds.truncate(plain);
-        let mut rounds =
-            Rounds { bunched: counters.split_off(plain), plain: counters, have_couriers: couriers > 0 };
-        if has_porter {
-            let (shared, rounds) = (shared.clone(), hub.rounds[plain..].to_vec());
-            let work = move || courier::run_porter(&shared, &rounds);
-            hub.couriers.push(start_thread("lab-porter", cores.nodes.clone(), work)?);
-        }
-        for (place, counter) in rounds.plain.iter_mut().enumerate().take(couriers) {
+        for (place, counter) in counters.iter_mut().enumerate().take(couriers) {
             let (shared, rounds) = (shared.clone(), hub.rounds.clone());
             let work = move || courier::run(&shared, &rounds, (place, couriers));
             let thread = start_thread("lab-courier", cores.of_hub_thread(place), work)?;
@@ -195,7 +181,7 @@ impl Hub {
         let ring = namespace.run(|| FrameRing::group(1, slots, Fanout::Link))??.remove(0);
         let exchange = Exchange::open(machines, clock.origin_ns())?;
         let colluders = members.into_iter().map(|member| member.colluder);
-        let router = Router::new(shared, venue, colluders, rounds, exchange);
+        let router = Router::new(shared, venue, colluders, counters, exchange);
         let route = move || router.run(ring, &links, &changes_out);
         hub.router = Some(start_thread("lab-router", cores.of_hub_thread(cores.couriers), route)?);
         Ok((hub, feeds))

@@ -13,6 +13,7 @@ use rtrb::{Consumer, Producer, RingBuffer};
 
 use super::agenda::Agenda;
 use super::capture::{Arrival, Capture, Datagram};
+use super::router::is_probe;
 use super::{LONGEST_SLEEP_NS, Shared};
 use crate::spans::Spans;
 
@@ -50,6 +51,7 @@ pub(super) struct Counter {
     parcels: Producer<Parcel>,
     spare: Consumer<Vec<u8>>,
     round: Arc<Round>,
+    shared: Arc<Shared>,
     /// Its courier, if that sleeps.
     pub sleeper: Option<Thread>,
 }
@@ -58,19 +60,15 @@ impl Counter {
     /// Has the packet reach `host` at `due_ns`, after `edit` has changed it. False if the round is
     /// too far behind.
     #[must_use]
-    pub fn post(
-        &mut self,
-        (host, is_bunched): (NodeId, bool),
-        due_ns: u64,
-        packet: &[u8],
-        edit: impl FnOnce(&mut [u8]),
-    ) -> bool {
+    pub fn post(&mut self, host: NodeId, due_ns: u64, packet: &[u8], edit: impl FnOnce(&mut [u8])) -> bool {
         let mut frame = self.spare.pop().unwrap_or_default();
         frame.clear();
         for part in [&HOST_MAC[..], &GATEWAY_MAC, &ETHERTYPE_IPV4, packet] {
             frame.extend_from_slice(part);
         }
         edit(&mut frame[ETHERNET_HEADER_BYTES..]);
+        // The host's kernel answers a probe at once, whatever its stamp says.
+        let is_bunched = !self.shared.are_timed[self.shared.hosted.rank(host)] && !is_probe(packet);
         let parcel = Parcel { host, due_ns, is_bunched, frame };
         let at_ns = parcel.hand_over_ns();
         let posted = self.parcels.push(parcel).is_ok();
@@ -149,7 +147,7 @@ impl Round {
         let (captures, captures_out) = RingBuffer::new(QUEUE_CAPTURES);
         let (spare_captures_in, spare_captures) = RingBuffer::new(QUEUE_CAPTURES);
         let bag = Bag {
-            shared,
+            shared: shared.clone(),
             sender,
             links,
             parcels,
@@ -164,8 +162,13 @@ impl Round {
             tally: Tally::default(),
         };
         let round = Arc::new(Self { due_ns: AtomicU64::new(0), bag: Mutex::new(Box::new(bag)) });
-        let counter =
-            Counter { parcels: parcels_in, spare: spare_frames_out, round: round.clone(), sleeper: None };
+        let counter = Counter {
+            parcels: parcels_in,
+            spare: spare_frames_out,
+            round: round.clone(),
+            shared,
+            sleeper: None,
+        };
         (round, counter, CaptureFeed { full: captures_out, spare: spare_captures_in })
     }
 
@@ -174,12 +177,12 @@ impl Round {
         if self.bag.is_locked() { u64::MAX } else { self.due_ns.load(Ordering::Relaxed) }
     }
 
-    /// Hands over a few frames that are due, if no other courier has come first. It begins no bunched one after `until_ns`.
-    pub fn take_turn(&self, now_ns: u64, until_ns: u64) {
+    /// Hands over a few frames that are due, if no other courier has come first.
+    pub fn take_turn(&self, now_ns: u64) {
         if let Some(mut bag) = self.bag.try_lock() {
             // Either this turn sees a parcel, or its posting lowers the time again.
             self.due_ns.swap(u64::MAX, Ordering::AcqRel);
-            self.due_ns.fetch_min(bag.take_turn(now_ns, until_ns), Ordering::AcqRel);
+            self.due_ns.fetch_min(bag.take_turn(now_ns), Ordering::AcqRel);
         }
     }
 
@@ -193,7 +196,7 @@ impl Round {
 
 impl Bag {
     /// Returns when the next is due.
-    fn take_turn(&mut self, now_ns: u64, until_ns: u64) -> u64 {
+    fn take_turn(&mut self, now_ns: u64) -> u64 {
         while let Ok(parcel) = self.parcels.pop() {
             match parcel.is_bunched {
                 true => self.bunches.entry(parcel.hand_over_ns()).or_default().push(parcel),
@@ -208,7 +211,7 @@ impl Bag {
             let Some(parcel) = next.or_else(|| self.take_bunched(now_ns)) else { break };
             let is_bunched = parcel.is_bunched;
             self.hand_over(parcel);
-            if is_bunched && self.agenda.next_ns().min(until_ns) <= self.shared.clock.now_ns() {
+            if is_bunched && self.agenda.next_ns() <= self.shared.clock.now_ns() {
                 break;
             }
         }

@@ -25,8 +25,6 @@ use super::round::Counter;
 use super::{LONGEST_SLEEP_NS, Record, Sent, Shared, courier};
 
 const FRAMES_PER_TURN: usize = 32;
-/// Frames that fall due wait for these.
-const FRAMES_PER_TURN_ALONE: usize = 8;
 /// A router that sleeps is not woken for this long after its last work, so that one wake-up serves many packets. Stamps hide
 /// that from the nodes, and most packets are for other machines, with milliseconds to spare.
 const NAP: Duration = Duration::from_micros(200);
@@ -69,20 +67,12 @@ pub(crate) struct Loss {
     pub sent_ns: u64,
 }
 
-pub(super) struct Rounds {
-    pub plain: Vec<Counter>,
-    /// If there are none, bunched frames go by the plain rounds too.
-    pub bunched: Vec<Counter>,
-    /// If not, there is one plain round, and it is the router's to serve.
-    pub have_couriers: bool,
-}
-
 pub(super) struct Router {
     shared: Arc<Shared>,
     network: Network,
     ports: Vec<Port>,
     routers: Vec<RouterState>,
-    rounds: Rounds,
+    rounds: Vec<Counter>,
     agenda: Agenda<Event>,
     exchange: Option<Exchange>,
     /// When this turn of the loop began.
@@ -97,7 +87,7 @@ impl Router {
         shared: Arc<Shared>,
         venue: &Venue,
         colluders: impl Iterator<Item = Option<Box<dyn Colluder>>>,
-        rounds: Rounds,
+        rounds: Vec<Counter>,
         exchange: Option<Exchange>,
     ) -> Self {
         let port = |(&machine, id)| {
@@ -138,14 +128,13 @@ impl Router {
         for node in self.shared.hosted.nodes() {
             self.drain_colluder(node, checked_ns);
         }
-        let most_frames = if self.rounds.have_couriers { FRAMES_PER_TURN } else { FRAMES_PER_TURN_ALONE };
         let takes_naps = self.exchange.is_some() && self.shared.inlets.iter().all(Option::is_some);
         let mut has_worked = false;
         while !self.shared.stopping.load(Ordering::Relaxed) {
             let now_ns = clock.now_ns();
             self.now_ns = now_ns;
             let mut frames = 0;
-            while frames < most_frames
+            while frames < FRAMES_PER_TURN
                 && let Some(()) = ring.next(|frame| {
                     let sent_ns = clock.at_monotonic(frame.wall_ns.wrapping_sub(wall_offset_ns));
                     if let Some(&from) = senders.get(&frame.link) {
@@ -170,10 +159,8 @@ impl Router {
             }
             let is_idle = frames == 0 && !had_bundle;
             has_worked |= !is_idle;
-            if !self.rounds.have_couriers {
-                self.hand_over(is_idle);
-            } else if is_idle && self.shared.spin {
-                courier::stand_in(self.rounds.plain.iter().map(Counter::round), now_ns, u64::MAX);
+            if is_idle && self.shared.spin {
+                courier::stand_in(self.rounds.iter().map(Counter::round), now_ns);
             } else if is_idle && takes_naps && std::mem::take(&mut has_worked) {
                 std::thread::sleep(NAP);
             } else if is_idle {
@@ -189,16 +176,6 @@ impl Router {
         self.record.traffic.dropped += ring.take_dropped().unwrap_or(0);
         self.record.traffic.bundles = self.exchange.map(|exchange| exchange.tally).unwrap_or_default();
         self.record
-    }
-
-    /// A courier's work. Bunches get only the time that nothing else wants.
-    fn hand_over(&self, is_idle: bool) {
-        let (round, now_ns) = (self.rounds.plain[0].round(), self.shared.clock.now_ns());
-        if round.due_ns() <= now_ns {
-            round.take_turn(now_ns, u64::MAX);
-        } else if is_idle {
-            courier::stand_in(self.rounds.bunched.iter().map(Counter::round), now_ns, round.due_ns());
-        }
     }
 
     /// False if no bundle has come.
@@ -346,14 +323,8 @@ impl Router {
     }
 
     fn post(&mut self, node: NodeId, due_ns: u64, packet: &[u8], edit: impl FnOnce(&mut [u8])) {
-        let rank = self.shared.hosted.rank(node);
-        // The host's kernel answers a probe at once, whatever its stamp says.
-        let is_bunched = !self.shared.are_timed[rank] && !is_probe(packet);
-        let Rounds { plain, bunched, .. } = &mut self.rounds;
-        let rounds = if is_bunched && !bunched.is_empty() { bunched } else { plain };
-        let count = rounds.len();
-        self.record.traffic.dropped +=
-            u64::from(!rounds[rank % count].post((node, is_bunched), due_ns, packet, edit));
+        let round = self.shared.hosted.rank(node) % self.rounds.len();
+        self.record.traffic.dropped += u64::from(!self.rounds[round].post(node, due_ns, packet, edit));
     }
 
     fn schedule(&mut self, at_ns: u64, event: Event) {
@@ -426,7 +397,7 @@ impl Router {
     }
 }
 
-fn is_probe(packet: &[u8]) -> bool {
+pub(super) fn is_probe(packet: &[u8]) -> bool {
     match packet.get(9) {
         Some(&ICMP) => packet.get(usize::from(packet[0] & 0xf) * 4) == Some(&ECHO_REQUEST),
         Some(&UDP) => Datagram::parse(packet).is_none(),

@@ -11,7 +11,7 @@ use super::{Milestone, Part, Shift, Stage};
 
 const LAST_NODES: usize = 5;
 const BUSIEST_MACHINES: usize = 5;
-/// A kind of thread that is awake for less than this share of all threads' waking time gets no row of its own.
+/// A kind of thread that has less than this share of all threads' time, both awake and running, gets no row of its own.
 const LEAST_SHARE: f64 = 0.005;
 
 pub(super) fn write(
@@ -99,8 +99,9 @@ fn threads(page: &mut String, shifts: &[(u16, &Shift)]) -> fmt::Result {
         }
     }
     let awake = |it: &Spent| it.ran + it.queued + it.on_disk;
-    let (mut rows, small): (Vec<_>, _) =
-        by_kind.into_iter().partition(|it| awake(&it.1) >= awake(&all) * LEAST_SHARE);
+    let (mut rows, small): (Vec<_>, _) = by_kind
+        .into_iter()
+        .partition(|it| awake(&it.1) >= awake(&all) * LEAST_SHARE || it.1.ran >= all.ran * LEAST_SHARE);
     small.iter().for_each(|(_, spent)| rest.add(spent, 1.0));
     rows.sort_by(|a, b| b.1.ran.total_cmp(&a.1.ran));
     page.push_str("| Threads, on average, on all machines | Computing | In the kernel | Waiting for a core ");
