@@ -55,11 +55,12 @@ impl Presence {
         if !is_full {
             return;
         }
-        if path.tries == 0 && path.reach != Reach::Whole {
-            // The path was only slow. If that earned visits, a slow venue would be sent more, and so grow slower.
+        if path.tries == 0 {
+            // Nothing awaits it, so the path is slow. If it seemed to break at each visit, and so earned more, a slow venue
+            // would be sent more, and grow slower.
             (path.reach, path.grace) = (Reach::Whole, (2 * path.grace + TRIES).min(MOST_GRACE));
         } else {
-            path.grace = path.grace.saturating_sub((path.tries == 1).into());
+            path.grace = if path.tries == 1 { 0 } else { path.grace };
             self.conclude(peer, Reach::Whole);
         }
     }
