@@ -56,7 +56,16 @@ Our first fix for the second dropped that objection altogether, and found none o
 
 Those twelve venues now have no contradiction, where two had four each. Of 18 new ones, on seeds 5 to 10, two have some, both on `routed`. In one, four sites lose an anchor that is "not above the last link, or else slow". In the other, three last links are too long "unless the hop is slow". The model has slow routers that no provider states, which no probe can tell from those lies, but we have not checked that these are such. Up to 48 facts were only suspect, nearly all for slow hops. On seed 5 of `routed`, one router got 142 probes in a second, which is over the budget of 100 (157.1).
 
-Apart from probing, `four_thousand_requests_make_one_roster` runs every command from the provider's signature to the signed roster. That took 114 s in all, with a debug build on a crowded machine. No real network of that size has been reviewed.
+Apart from probing, `four_thousand_requests_make_one_roster` runs every command from the provider's signature to the signed roster. That took 114 s in all, with a debug build on a crowded machine.
+
+`tests/large_review.rs` runs the real commands in real time, with their raw socket, on a host whose only link leads into the model. These are single runs with 4,000 members, in the profile `dev`, on a machine with several times as much work as cores.
+
+| Profile | `venue requests` | `venue review` | Contradicted | Suspect | Most probes at a router in a second |
+|---|---|---|---|---|---|
+| `clean` | 413 s | 488 s | 0 | 0 | 51 |
+| `routed` | 481 s | 459 s | 0 | 1 | 105 |
+
+Both runs failed the test's last check, that over 4,000 facts agree. It counted the lines of the plain report, which leaves out the sites of which there is nothing to say. It now counts in `--json`, and has not been run since. No network of real routers of that size has been reviewed.
 
 The simulator still admits its venues by the full review, so that its other figures stay comparable.
 

@@ -103,14 +103,12 @@ fn admit(profile: ProfileName) {
         assert!(has_succeeded, "{words:.40}: {printed:.2000}");
         times.push(time);
     }
-    let (proposing, (printed, reviewing, _)) = (times.pop().unwrap(), run("venue review"));
-    let count = |word| printed.lines().filter(|it| it.trim_start().starts_with(word)).count();
+    let (proposing, (printed, reviewing, _)) = (times.pop().unwrap(), run("venue review --json"));
+    // The plain report leaves out the sites of which there is nothing to say.
+    let printed = String::from_iter(printed.split_whitespace());
+    let count = |outcome| printed.matches(&format!("\"outcome\":\"{outcome}\"")).count();
     let [agreed, unsettled, suspect, contradicted] =
-        ["agrees", "cannot settle", "SUSPECT", "CONTRADICTED"].map(count);
-    printed
-        .lines()
-        .filter(|it| it.contains("SUSPECT") || it.contains("CONTRADICTED"))
-        .for_each(|it| println!("{it}"));
+        ["agrees", "unsettled", "suspect", "contradicted"].map(count);
     println!("{profile}: proposed in {proposing:.0?}, reviewed in {reviewing:.0?}");
     println!("{agreed} agree, {unsettled} are unsettled, {suspect} suspect and {contradicted} contradicted");
     println!("the busiest router had {} probes in a second", traffic.busiest_second());

@@ -46,8 +46,8 @@ Orders go to standard output, as: publisher, sequence, id, arrival, microseconds
 after the instant, text. Other events go to standard error. With --json, all go
 to standard output, as on the WebSocket.
 
-With --after, the reader appends each line to that file as it handles it, and the next
-run goes on from there.";
+With --after, the reader appends each line to that file as it handles it, whatever its
+type and from the first run on. The next run goes on from there.";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
