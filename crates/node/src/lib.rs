@@ -7,7 +7,7 @@
 //! | `evencast-plan` | booking bursts, in a large venue |
 //! | `evencast-courier` | untimed datagrams, when there are many |
 //! | `evencast-send0`.. | timed copies |
-//! | `evencast-check` | signatures, while there is a backlog of them |
+//! | `evencast-help` | reading, opening, decoding and signatures, while the core thread has a backlog |
 //! | `log-writer` | the disk |
 //! | `tape`, `tape-sync` | fetching, checking and keeping the tape |
 //! | `clerk` | agreeing on the tape, at a lower priority |
@@ -15,13 +15,13 @@
 //! | `messages` | standard error |
 
 pub mod archive;
-mod checkers;
 mod chores;
 mod clocks;
 mod config_watch;
 mod dispatch;
 mod driver;
 mod gate;
+mod helpers;
 mod horizon;
 mod links;
 mod logging;
@@ -31,9 +31,11 @@ mod network;
 mod outbox;
 mod overload;
 mod parts;
+mod port;
 pub mod post;
 mod presence;
 mod probing;
+mod receiving;
 mod reporter;
 mod saved;
 mod sender;

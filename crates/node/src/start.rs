@@ -13,7 +13,6 @@ use evencast_store::{Log, OpenError};
 use evencast_sys::host::{Request, Signals, clock};
 use evencast_types::NodeId;
 
-use crate::checkers::Checkers;
 use crate::chores::{Chores, NodeChores};
 use crate::clocks::Clocks;
 use crate::config_watch::{ConfigWatch, Reading};
@@ -24,6 +23,7 @@ use crate::network::Network;
 use crate::parts::{EstimatorSetup, Parts};
 use crate::post::fleet_watch::FleetWatch;
 use crate::post::time_source::TimeSource;
+use crate::receiving::Receiving;
 use crate::saved::SavedFile;
 use crate::shared::Shared;
 use crate::tape::{self, Tape};
@@ -125,7 +125,7 @@ pub fn assemble(config_file: &Path, parts: Parts) -> anyhow::Result<(Driver, Cho
     let tape =
         Tape::start(for_tape, &mut core, Arc::clone(&shared)).context("cannot start the tape's thread")?;
     #[cfg(feature = "testbed")]
-    let core = core.with_conduct(parts.conduct).tapped(parts.is_tapped).of_release(parts.release);
+    let mut core = core.with_conduct(parts.conduct).tapped(parts.is_tapped).of_release(parts.release);
 
     let endpoints: Vec<_> = link.endpoints().iter().map(ToString::to_string).collect();
     tracing::info!(
@@ -152,8 +152,8 @@ pub fn assemble(config_file: &Path, parts: Parts) -> anyhow::Result<(Driver, Cho
         }),
     };
     let time_source = TimeSource::new(parts.clock_error);
-    let checkers = Checkers::new(tuning::checkers(&plan));
-    let pieces = Pieces { me, checkers, core, clocks, link, tape, dispatch, probing, time_source, shared };
+    let receiving = Receiving::new(Arc::clone(&shared), core.keyring(), tuning::helpers(&plan));
+    let pieces = Pieces { me, receiving, core, clocks, link, tape, dispatch, probing, time_source, shared };
     Ok((Driver::new(pieces, config.spin), chores))
 }
 

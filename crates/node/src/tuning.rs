@@ -16,7 +16,7 @@ const PEERS_PER_THREAD: usize = 31;
 /// The copies that are due decide how many of them are awake.
 const MOST_THREADS: usize = 16;
 /// With more, the core thread's own share of each copy is the limit.
-const MOST_CHECKERS: usize = 3;
+const MOST_HELPERS: usize = 5;
 /// While all senders run, one core is left to the core thread. Past this many senders, three more are
 /// left to the threads that help it.
 const FEW_THREADS: usize = 8;
@@ -44,8 +44,8 @@ pub fn plan(config: &SenderConfig, peers: usize, on_link: bool) -> Plan {
 }
 
 /// The sending threads say how large the venue is, and how many cores the node may use.
-pub fn checkers(plan: &Plan) -> usize {
-    (plan.costs.threads as usize / 2).min(MOST_CHECKERS)
+pub fn helpers(plan: &Plan) -> usize {
+    (plan.costs.threads as usize / 2).min(MOST_HELPERS)
 }
 
 fn threads_for(peers: usize, cores: usize) -> usize {

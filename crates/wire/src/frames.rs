@@ -139,6 +139,11 @@ frames! {
 }
 
 impl Frame<'_> {
+    /// Whether `frames` begin with a [`Frame::Shard`]. It decodes no other kind, since some cost far more.
+    pub fn is_shard(frames: &[u8]) -> bool {
+        frames.first() == Some(&3)
+    }
+
     /// A sign of life fills its datagram, so that it cannot cross a path on which data is lost.
     pub fn to_bytes(&self) -> Bytes {
         let mut out = Vec::with_capacity(64);
@@ -165,6 +170,7 @@ mod tests {
             (NodeId(0), Ping { stamp: 0, page: 0, salt: 0, forks: 0, roster: RosterPrint::NONE });
         let shard = Shard { publisher, body: 0, index: 0, sealed: &[0; PIECE_BYTES + TAG_BYTES] };
         let heads = vec![PrintedHead { publisher, end: Sequence::ZERO, print: 0 }; PAGE_HEADS];
+        assert!(Frame::is_shard(&Frame::Shard { shard }.to_bytes()));
         for frame in [
             Frame::Relay { group: vec![publisher; MAX_GROUP], shard },
             Frame::Digest { heads: vec![Head { publisher, end: Sequence::ZERO }; DIGEST_HEADS] },

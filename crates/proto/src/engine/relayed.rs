@@ -54,7 +54,16 @@ impl<S: Suite, L: Store> Core<S, L> {
     }
 
     pub(super) fn handle_key(&mut self, arrived: Now, publisher: NodeId, key: &BodyKey, has_relays: bool) {
-        let (now, unlocked) = (arrived.mono, self.assembly.handle_key(arrived.mono, publisher, key));
+        if !self.leave_locked(arrived, publisher, key, has_relays) {
+            let unlocked = self.assembly.handle_key(arrived.mono, publisher, key);
+            self.judge_supply(arrived.mono, Head { publisher, end: key.end }, &unlocked, has_relays);
+            self.take_decoded(arrived, publisher, unlocked.batch());
+        }
+    }
+
+    /// Asks for what a key has shown to be lacking.
+    pub(super) fn judge_supply(&mut self, now: Instant, head: Head, unlocked: &Unlocked, has_relays: bool) {
+        let publisher = head.publisher;
         let body = match unlocked {
             Unlocked::Whole { shortfall, .. } => Some(shortfall.map_or(Body::Whole, Body::WholeBySpares)),
             Unlocked::Short => Some(Body::Short),
@@ -63,7 +72,7 @@ impl<S: Suite, L: Store> Core<S, L> {
         // A node that has just started has no sessions with its relays yet. One that is swamped
         // cannot judge them, since the same flow swamps them, and a bypass would outlast it.
         if let Some(body) = body.filter(|_| has_relays && self.has_started && !self.backlog.holds(now)) {
-            let requests = self.supplies.handle_key(now, publisher, key.end, body);
+            let requests = self.supplies.handle_key(now, publisher, head.end, body);
             if requests.bypass {
                 self.ask_for_bypass(publisher);
                 if matches!(body, Body::WholeBySpares(1..)) {
@@ -79,19 +88,22 @@ impl<S: Suite, L: Store> Core<S, L> {
             self.context.send(publisher, &Frame::Insure {});
         }
         if body == Some(Body::Short) {
-            self.chase_body(now, Head { publisher, end: key.end });
+            self.chase_body(now, head);
         }
-        self.take_decoded(arrived, publisher, unlocked.batch());
+    }
+
+    pub(super) fn take_decoded(&mut self, arrived: Now, publisher: NodeId, batch: Option<Batch>) {
+        self.charge_decoding(arrived.mono, publisher, batch.as_ref());
+        self.take_in(arrived, batch, publisher, true);
     }
 
     /// Decoding that gives no new batch is charged to its publisher. A key that only waits costs nothing, or
     /// relays that withheld a publisher's bodies could have its keys refused.
-    pub(super) fn take_decoded(&mut self, arrived: Now, publisher: NodeId, batch: Option<Batch>) {
+    pub(super) fn charge_decoding(&mut self, now: Instant, publisher: NodeId, batch: Option<&Batch>) {
         let decoded_bytes = self.assembly.take_decoded_bytes();
-        if batch.as_ref().is_none_or(|batch| self.streams.has(publisher, batch.header().end())) {
-            self.charge(arrived.mono, publisher, cost::of_idle_key(decoded_bytes));
+        if batch.is_none_or(|batch| self.streams.has(publisher, batch.header().end())) {
+            self.charge(now, publisher, cost::of_idle_key(decoded_bytes));
         }
-        self.take_in(arrived, batch, publisher, true);
     }
 
     /// Has repair fetch the batch, unless its shards come first.

@@ -8,21 +8,25 @@ use std::hint::black_box;
 use std::ops::Deref;
 use std::sync::{Arc, OnceLock};
 
-use evencast_types::{Arrival, Now, PublicKey, Roster};
+use evencast_types::{Arrival, NodeId, Now, PublicKey, Roster};
 use smallvec::SmallVec;
 
 use super::Core;
+use crate::admission::cost;
 use crate::crypto::Suite;
+use crate::session::keyring::{Arrived, Keyring};
 use crate::store::{Record, Store};
 use crate::stream::Checked;
-use crate::wire::Datagram;
+use crate::stream::assembly::Locked;
 use crate::wire::batch::Batch;
+use crate::wire::{BodyKey, Datagram, Head};
 
-/// A timed batch that waits for its signature to be checked.
+/// A timed batch that waits for its signature to be checked, and perhaps for its shards to be decoded first.
 pub struct Unchecked {
+    pub publisher: NodeId,
     /// Only the publisher's newest is tried.
-    pub key: PublicKey,
-    batch: Batch,
+    key: PublicKey,
+    form: Form,
     arrived: Now,
     /// Of the session with its publisher.
     generation: u32,
@@ -30,14 +34,35 @@ pub struct Unchecked {
     holds: OnceLock<bool>,
 }
 
+enum Form {
+    Whole(Batch),
+    Locked { body: Box<Locked>, has_relays: bool },
+}
+
 impl Unchecked {
     pub fn new(arrived: Now, batch: Batch, roster: &Arc<Roster>) -> Option<Self> {
-        let key = *roster.member(batch.header().publisher)?.keys.last()?;
-        Some(Self { key, batch, arrived, generation: 0, roster: Arc::clone(roster), holds: OnceLock::new() })
+        let publisher = batch.header().publisher;
+        Some(Self::under(newest_key(roster, publisher)?, publisher, arrived, Form::Whole(batch), roster))
+    }
+
+    fn under(key: PublicKey, publisher: NodeId, arrived: Now, form: Form, roster: &Arc<Roster>) -> Self {
+        Self {
+            publisher,
+            key,
+            form,
+            arrived,
+            generation: 0,
+            roster: Arc::clone(roster),
+            holds: OnceLock::new(),
+        }
     }
 
     pub fn check<S: Suite>(&self) {
-        _ = self.holds.set(self.batch.is_signed_by::<S>(self.roster.name(), &[self.key]));
+        let batch = match &self.form {
+            Form::Whole(batch) => Some(batch),
+            Form::Locked { body, .. } => body.unlock::<S>().map(|(batch, _)| batch),
+        };
+        _ = self.holds.set(batch.is_some_and(|it| it.is_signed_by::<S>(self.roster.name(), &[self.key])));
     }
 
     /// None until [`Self::check`] has returned.
@@ -47,9 +72,13 @@ impl Unchecked {
 
     /// Whether a key that `roster` lists is known to have signed it.
     fn is_proven(&self, roster: &Roster) -> bool {
-        let publisher = roster.member(self.batch.header().publisher);
-        self.holds() == Some(true) && publisher.is_some_and(|it| it.keys.contains(&self.key))
+        self.holds() == Some(true)
+            && roster.member(self.publisher).is_some_and(|it| it.keys.contains(&self.key))
     }
+}
+
+fn newest_key(roster: &Roster, publisher: NodeId) -> Option<PublicKey> {
+    roster.member(publisher)?.keys.last().copied()
 }
 
 /// The batches that have moved their chains' heads, and nothing else yet.
@@ -73,19 +102,31 @@ pub struct Landing<'a, S: Suite, L: Store>(&'a mut Core<S, L>);
 impl<S: Suite, L: Store> Landing<'_, S, L> {
     /// Unless the signature is known to hold, the core checks it, against every key of the publisher.
     pub fn take(&mut self, signature: &Unchecked) {
-        let (core, Unchecked { batch, arrived, generation, .. }) = (&mut *self.0, signature);
-        let publisher = batch.header().publisher;
+        let (core, &Unchecked { publisher, arrived, generation, .. }) = (&mut *self.0, signature);
         // Its publisher may have started again, and a stray from before must not pass for that process's copy.
-        if *generation != core.sessions.generation(publisher) {
+        if generation != core.sessions.generation(publisher) {
             return core.context.counters.dropped_no_session += 1;
         }
-        core.take_in_proven(
-            *arrived,
-            batch.clone(),
-            publisher,
-            true,
-            signature.is_proven(&core.context.roster),
-        );
+        // It holds only of the batch that the check itself decoded, which is then the one that is taken back.
+        let is_proven = signature.is_proven(&core.context.roster);
+        let batch = match &signature.form {
+            Form::Whole(batch) => Some(batch.clone()),
+            Form::Locked { body, has_relays } => {
+                let unlocked = core.assembly.take_back(arrived.mono, body);
+                core.judge_supply(
+                    arrived.mono,
+                    Head { publisher, end: body.key.end },
+                    &unlocked,
+                    *has_relays,
+                );
+                let batch = unlocked.batch();
+                core.charge_decoding(arrived.mono, publisher, batch.as_ref());
+                batch
+            }
+        };
+        if let Some(batch) = batch {
+            core.take_in_proven(arrived, batch, publisher, true, is_proven);
+        }
     }
 }
 
@@ -108,7 +149,12 @@ impl<S: Suite, L: Store> Core<S, L> {
     ///
     /// Give them to a [`Landing`] in order, and soon. To the rest of the core it is then as if they had been that
     /// much longer on their way.
-    pub fn open_datagram(&mut self, arrived: Now, datagram: &mut [u8], unchecked: &mut Vec<Unchecked>) {
+    pub fn open_datagram(
+        &mut self,
+        arrived: impl Into<Arrived>,
+        datagram: &mut [u8],
+        unchecked: &mut Vec<Unchecked>,
+    ) {
         self.unchecked = Some(std::mem::take(unchecked));
         self.handle_datagram(arrived, datagram);
         *unchecked = self.unchecked.take().expect("it was just put there");
@@ -130,9 +176,13 @@ impl<S: Suite, L: Store> Core<S, L> {
         }
         // These follow pointers that the first pass has loaded.
         for &peer in &senders {
-            self.sessions.read_cipher_ahead(peer);
             black_box(self.context.roster.member(peer).and_then(|it| Some(it.keys.last()?.0[0])));
         }
+    }
+
+    /// It has the sessions that open from the first call on, so ask before the first datagram.
+    pub fn keyring(&mut self) -> &Keyring {
+        self.sessions.keyring.get_or_insert_default()
     }
 
     pub fn landing(&mut self) -> Landing<'_, S, L> {
@@ -146,6 +196,33 @@ impl<S: Suite, L: Store> Core<S, L> {
             return false;
         };
         left.push(Unchecked { generation: self.sessions.generation(batch.header().publisher), ..signature });
+        true
+    }
+
+    /// Leaves the decoding of a body to the driver too, unless something cheaper may rule its batch out.
+    pub(super) fn leave_locked(
+        &mut self,
+        arrived: Now,
+        publisher: NodeId,
+        key: &BodyKey,
+        has_relays: bool,
+    ) -> bool {
+        let (now, fine) = (arrived.mono, cost::of_bad_signature(true, key.batch_bytes.into()));
+        let is_wanted = self.unchecked.is_some()
+            && self.follows(publisher)
+            && !(self.streams.is_barred(publisher) || self.streams.has(publisher, key.end))
+            && self.streams.is_within_rate(now, publisher)
+            && self.allows(now, publisher, fine.account);
+        let roster = &self.context.roster;
+        let (true, Some(left), Some(signer)) =
+            (is_wanted, &mut self.unchecked, newest_key(roster, publisher))
+        else {
+            return false;
+        };
+        let Some(body) = self.assembly.lend(now, publisher, key) else { return false };
+        let form = Form::Locked { body: Box::new(body), has_relays };
+        let generation = self.sessions.generation(publisher);
+        left.push(Unchecked { generation, ..Unchecked::under(signer, publisher, arrived, form, roster) });
         true
     }
 

@@ -148,7 +148,7 @@ impl<S: Suite> Sessions<S> {
             self.progress.cap(now, MOST_HEADWAY);
         }
         pair.generation += 1;
-        self.note_change(hello.from);
+        self.note_change(hello.from, Some(key));
     }
 
     /// Returns whether a session has opened.

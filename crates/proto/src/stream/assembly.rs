@@ -1,5 +1,6 @@
 //! Puts batches back together from pieces, or from shards and a key. Every way that a batch travels ends here.
 
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -8,7 +9,7 @@ use evencast_types::{Instant, NodeId, Sequence};
 use crate::crypto::{Suite, TAG_BYTES};
 use crate::stream::shelf::Shelf;
 use crate::wire::batch::{BATCH_OVERHEAD_BYTES, Batch};
-use crate::wire::body::{Decoder, FIRST_PLAIN};
+use crate::wire::body::{Decoder, FIRST_PLAIN, Shape};
 use crate::wire::{BodyKey, PIECE_BYTES, Piece, Shard};
 
 /// Counted for each part, so that small ones are bounded too.
@@ -51,6 +52,38 @@ pub(crate) enum Awaited<'a> {
     Nothing,
 }
 
+enum Key<S: Suite> {
+    /// It is away with its shards, as a [`Locked`] body.
+    Lent,
+    Short(Box<Decoder<S>>),
+    /// It stays for a while, so that whatever else comes for its body is dropped.
+    Spent,
+}
+
+/// A key and what should be enough shards, which any thread may decode.
+pub(crate) struct Locked {
+    pub publisher: NodeId,
+    pub key: BodyKey,
+    shards: Parts,
+    /// The batch, and the relays' shortfall.
+    whole: OnceLock<Option<(Batch, Option<u32>)>>,
+}
+
+impl Locked {
+    /// A thread that finds another at this work does it too, and so never waits for one that has stalled.
+    pub fn unlock<S: Suite>(&self) -> Option<&(Batch, Option<u32>)> {
+        let decode = || {
+            let mut decoder = Decoder::<S>::new(&self.key)?;
+            let (bytes, last) = feed(&mut decoder, &self.shards)?;
+            Some((named(bytes.into(), self.publisher, self.key.end)?, decoder.shortfall(last)))
+        };
+        if self.whole.get().is_none() {
+            _ = self.whole.set(decode());
+        }
+        self.whole.get()?.as_ref()
+    }
+}
+
 pub(crate) struct Assembly<S: Suite> {
     /// By sender too, so that one peer's false piece cannot spoil another's true ones.
     pieces: Shelf<(NodeId, NodeId, Sequence, u16), Parts>,
@@ -59,9 +92,8 @@ pub(crate) struct Assembly<S: Suite> {
     /// The same for bodies that came whole from their publisher. Any member can name any publisher in a relayed
     /// shard, and so could otherwise use up a borrower's room.
     unrelayed: Shelf<Name, Parts>,
-    /// Keys, on a shelf of their own since they cost their sender little. One whose body is whole stays for a while
-    /// with no decoder, so that whatever else comes for it is dropped.
-    keys: Shelf<Name, Option<Box<Decoder<S>>>>,
+    /// Keys, on a shelf of their own since they cost their sender little.
+    keys: Shelf<Name, Key<S>>,
     decoded_bytes: usize,
 }
 
@@ -83,8 +115,8 @@ impl<S: Suite> Assembly<S> {
 
     pub fn awaited(&mut self, publisher: NodeId, body: u64) -> Awaited<'_> {
         match self.keys.get_mut(&(publisher, body)) {
-            Some(Some(_)) => Awaited::Shards,
-            Some(None) => Awaited::Nothing,
+            Some(Key::Lent | Key::Short(_)) => Awaited::Shards,
+            Some(Key::Spent) => Awaited::Nothing,
             None => Awaited::Key(self.sealed.get_mut(&(publisher, body)).map_or(&[], |shards| shards)),
         }
     }
@@ -129,14 +161,16 @@ impl<S: Suite> Assembly<S> {
         if shard.sealed.len() < BATCH_OVERHEAD_BYTES + TAG_BYTES {
             return None;
         }
-        let Some(waiting) = self.keys.get_mut(&name) else {
+        let Some(waiting) = self.keys.get_mut(&name).filter(|it| !matches!(it, Key::Lent)) else {
             let (shelf, holder) =
                 if is_relayed { (&mut self.sealed, ANYONE) } else { (&mut self.unrelayed, shard.publisher) };
             shelf.grow(now, holder, name, bytes, Parts::new).push((shard.index, shard.sealed.to_vec()));
             return None;
         };
-        let bytes = waiting.as_mut()?.add(shard.index, shard.sealed.to_vec());
-        let key = waiting.take_if(|decoder| decoder.has_decoded())?.key;
+        let Key::Short(decoder) = waiting else { return None };
+        let bytes = decoder.add(shard.index, shard.sealed.to_vec());
+        let key = decoder.has_decoded().then_some(decoder.key)?;
+        *waiting = Key::Spent;
         self.decoded_bytes += usize::from(key.batch_bytes);
         named(bytes?.into(), shard.publisher, key.end)
     }
@@ -145,24 +179,59 @@ impl<S: Suite> Assembly<S> {
         let name = (publisher, key.body);
         let is_new = self.keys.get_mut(&name).is_none();
         let Some(mut decoder) = is_new.then(|| Decoder::new(key)).flatten() else { return Unlocked::Idle };
-        let mut shards =
-            self.unrelayed.remove(&name).or_else(|| self.sealed.remove(&name)).unwrap_or_default();
+        let shards = self.unrelayed.remove(&name).or_else(|| self.sealed.remove(&name)).unwrap_or_default();
         let held = DECODER_BYTES + 2 * usize::from(key.batch_bytes);
-        // The first shards of each shape are the batch itself, and need no decoding.
-        shards.sort_by_key(|&(index, _)| (index < FIRST_PLAIN, index));
-        let whole = shards.into_iter().find_map(|(index, sealed)| Some((decoder.add(index, sealed)?, index)));
+        let whole = feed(&mut decoder, &shards);
         if !decoder.has_decoded() {
-            self.keys.grow(now, publisher, name, held, || Some(Box::new(decoder)));
+            self.keys.grow(now, publisher, name, held, || Key::Short(Box::new(decoder)));
             return Unlocked::Short;
         }
         self.decoded_bytes += usize::from(key.batch_bytes);
-        self.keys.grow(now, publisher, name, 0, || None);
+        self.keys.grow(now, publisher, name, 0, || Key::Spent);
         // Somebody has sealed false shards under the key, so only repair can bring the batch.
         let Some((bytes, last)) = whole else { return Unlocked::Short };
         let shortfall = decoder.shortfall(last);
         named(bytes.into(), publisher, key.end)
             .map_or(Unlocked::Idle, |batch| Unlocked::Whole { batch, shortfall })
     }
+
+    /// In place of [`Self::handle_key`], if the key is new and enough shards seem to be here. Bring it to [`Self::take_back`].
+    pub fn lend(&mut self, now: Instant, publisher: NodeId, key: &BodyKey) -> Option<Locked> {
+        let (name, fewest) = ((publisher, key.body), Shape::plain(key.batch_bytes.max(1).into()).needed);
+        let is_ready = self.sealed.get_mut(&name)?.len() >= fewest
+            && self.keys.get_mut(&name).is_none()
+            && self.unrelayed.get_mut(&name).is_none();
+        let shards = is_ready.then(|| self.sealed.remove(&name))??;
+        self.keys.grow(now, publisher, name, 0, || Key::Lent);
+        Some(Locked { publisher, key: *key, shards, whole: OnceLock::new() })
+    }
+
+    /// What [`Self::handle_key`] would have given. Shards that have come meanwhile count too.
+    pub fn take_back(&mut self, now: Instant, locked: &Locked) -> Unlocked {
+        let Locked { publisher, key, .. } = *locked;
+        let name = (publisher, key.body);
+        if let Some((batch, shortfall)) = locked.unlock::<S>().cloned() {
+            if let Some(state) = self.keys.get_mut(&name) {
+                *state = Key::Spent;
+            }
+            self.sealed.remove(&name);
+            self.decoded_bytes += usize::from(key.batch_bytes);
+            return Unlocked::Whole { batch, shortfall };
+        }
+        self.keys.remove(&name);
+        for (index, sealed) in &locked.shards {
+            self.handle_shard(now, &Shard { publisher, body: key.body, index: *index, sealed });
+        }
+        self.handle_key(now, publisher, &key)
+    }
+}
+
+/// The batch's bytes, and the index of the shard that completed them.
+fn feed<S: Suite>(decoder: &mut Decoder<S>, shards: &Parts) -> Option<(Vec<u8>, u8)> {
+    let mut shards = Vec::from_iter(shards);
+    // The first shards of each shape are the batch itself, and need no decoding.
+    shards.sort_by_key(|&&(index, _)| (index < FIRST_PLAIN, index));
+    shards.into_iter().find_map(|(index, sealed)| Some((decoder.add(*index, sealed.clone())?, *index)))
 }
 
 /// The batch in `bytes`, if it is the one that it was said to be.

@@ -1,8 +1,9 @@
-//! Threads that help with signatures, only while copies come faster than the core thread checks them.
+//! Threads that help the core thread, only while datagrams come faster than it takes them in.
 //!
-//! The core thread opens a group of datagrams, and helpers check each signature from when it is out of its datagram.
-//! What they have not finished by the end of the group stays with them while the core opens the next. The core
-//! never depends on them: what none has proven by then, it checks itself.
+//! Helpers own nothing, and each does whatever is waiting. They read the [`Port`] while the core thread invites that. And
+//! they decode and check each batch from when the core has let it in. What they have not finished by the end of a group
+//! stays with them while the core takes the next. The core never depends on them: what none has proven by then, it
+//! checks itself. See journal/helpers-in-place-of-lanes.md.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -13,7 +14,9 @@ use std::time::Duration;
 use crossbeam_queue::ArrayQueue;
 use evencast_proto::{Production, Unchecked};
 use evencast_sys::host::{Partner, clock};
-use evencast_types::Instant;
+use evencast_types::{Instant, NodeId};
+
+use crate::port::{Parcel, Port};
 
 /// A smaller backlog is nearly gone before a sleeping helper would be awake.
 const WORTH_WAKING: usize = 4;
@@ -31,12 +34,17 @@ const IDLE_BURST: Duration = Duration::from_millis(50);
 const PATIENCE: Duration = Duration::from_micros(50);
 
 struct Bench {
+    port: Option<Arc<Port>>,
     waiting: ArrayQueue<Arc<Unchecked>>,
     sleepers: ArrayQueue<(Thread, Partner)>,
     is_closed: AtomicBool,
 }
 
 impl Bench {
+    fn has_work(&self) -> bool {
+        !self.waiting.is_empty() || self.port.as_ref().is_some_and(|it| it.wants_a_reader())
+    }
+
     fn await_check(&self, signature: &Unchecked) {
         if signature.holds().is_none() {
             let give_up = clock::mono() + PATIENCE;
@@ -48,24 +56,31 @@ impl Bench {
     }
 }
 
-pub struct Checkers {
+pub struct Helpers {
     bench: Arc<Bench>,
     most: usize,
     helpers: Vec<JoinHandle<()>>,
     /// In order of arrival, each with whether it was put on the bench.
     tasks: VecDeque<(Arc<Unchecked>, bool)>,
-    /// The first word of each one's key. A helper may be writing to the task itself.
-    keys: VecDeque<u64>,
+    /// Each one's publisher. A helper may be writing to the task itself.
+    publishers: VecDeque<NodeId>,
     /// How many of those are from the group before.
     overdue: usize,
 }
 
-impl Checkers {
+impl Helpers {
     /// The helpers start at the first backlog.
-    pub fn new(most: usize) -> Self {
+    pub fn new(most: usize, port: Option<Arc<Port>>) -> Self {
         let (waiting, sleepers) = (ArrayQueue::new(MOST_WAITING), ArrayQueue::new(most.max(1)));
-        let bench = Arc::new(Bench { waiting, sleepers, is_closed: false.into() });
-        Self { bench, most, helpers: Vec::new(), tasks: VecDeque::new(), keys: VecDeque::new(), overdue: 0 }
+        let bench = Arc::new(Bench { port, waiting, sleepers, is_closed: false.into() });
+        Self {
+            bench,
+            most,
+            helpers: Vec::new(),
+            tasks: VecDeque::new(),
+            publishers: VecDeque::new(),
+            overdue: 0,
+        }
     }
 
     /// While this holds, call [`Self::end_group`] again, whether or not more datagrams have come.
@@ -75,14 +90,14 @@ impl Checkers {
 
     pub fn add(&mut self, signature: Unchecked) {
         let (task, has_help) = (Arc::new(signature), self.awake() > 0);
-        let key = u64::from_le_bytes(*task.key.0.first_chunk().expect("a key is 32 bytes"));
-        let of_key = self.keys.iter().filter(|&&other| other == key);
+        let publisher = task.publisher;
+        let of_key = self.publishers.iter().filter(|&&other| other == publisher);
         // Most come alone, and are not worth a place on the bench.
         let is_shared = (has_help || (self.most > 0 && self.has_any()))
             && of_key.count() < MOST_FOR_KEY
             && self.bench.waiting.push(Arc::clone(&task)).is_ok();
         self.tasks.push_back((task, is_shared));
-        self.keys.push_back(key);
+        self.publishers.push_back(publisher);
         if self.bench.waiting.len() >= WORTH_WAKING + WORTH_ANOTHER * self.awake() {
             self.wake();
         }
@@ -99,10 +114,18 @@ impl Checkers {
             }
             take(task);
             self.tasks.pop_front();
-            self.keys.pop_front();
+            self.publishers.pop_front();
             self.overdue = self.overdue.saturating_sub(1);
         }
         self.overdue = self.tasks.len();
+    }
+
+    /// Sees that one is awake to read the port. False if the node has none.
+    pub fn wake_a_reader(&mut self) -> bool {
+        if self.most > 0 && self.awake() == 0 {
+            self.wake();
+        }
+        self.most > 0
     }
 
     fn awake(&self) -> usize {
@@ -112,7 +135,7 @@ impl Checkers {
     fn wake(&mut self) {
         while self.helpers.len() < self.most {
             let bench = Arc::clone(&self.bench);
-            match std::thread::Builder::new().name("evencast-check".into()).spawn(move || help(&bench)) {
+            match std::thread::Builder::new().name("evencast-help".into()).spawn(move || help(&bench)) {
                 Ok(helper) => self.helpers.push(helper),
                 Err(_) => self.most = self.helpers.len(),
             }
@@ -124,7 +147,7 @@ impl Checkers {
     }
 }
 
-impl Drop for Checkers {
+impl Drop for Helpers {
     fn drop(&mut self) {
         self.bench.is_closed.store(true, Ordering::Release);
         for helper in self.helpers.drain(..) {
@@ -135,17 +158,21 @@ impl Drop for Checkers {
 }
 
 fn help(bench: &Bench) {
-    let mut idle_allowance_whole_at = Instant::ZERO;
+    let (mut idle_allowance_whole_at, mut parcel) = (Instant::ZERO, Parcel::default());
     while !bench.is_closed.load(Ordering::Acquire) {
         loop {
-            while let Some(task) = bench.waiting.pop() {
-                task.check::<Production>();
+            // Reading comes first, since one helper at most can do that, and the core thread can do the rest.
+            while bench.has_work() {
+                let has_read = bench.port.as_ref().is_some_and(|port| port.read_for_the_core(&mut parcel));
+                if !has_read && let Some(task) = bench.waiting.pop() {
+                    task.check::<Production>();
+                }
             }
             let idle_from = clock::mono();
             if idle_allowance_whole_at > idle_from + IDLE_BURST * IDLE_ONE_PART_IN {
                 break;
             }
-            while bench.waiting.is_empty() && clock::mono() < idle_from + LINGER {
+            while !bench.has_work() && clock::mono() < idle_from + LINGER {
                 std::hint::spin_loop();
             }
             let idle = clock::mono() - idle_from;
@@ -171,7 +198,7 @@ mod tests {
 
     /// Every fifth is for another venue.
     fn signature(place: usize, keys: usize) -> Unchecked {
-        let (id, secret) = (NodeId(1), SecretKey::from_bytes([(place % keys) as u8; 32]));
+        let (id, secret) = (NodeId((place % keys) as u16), SecretKey::from_bytes([(place % keys) as u8; 32]));
         let address = SocketAddrV4::new(Ipv4Addr::LOCALHOST, 7400);
         let member = Member { id, name: "ams".into(), keys: vec![secret.public()], address, gateway: None };
         let roster =
@@ -185,16 +212,16 @@ mod tests {
 
     #[test]
     fn each_signature_comes_back_in_order_with_its_own_proof_or_none() {
-        let (mut checkers, mut proofs) = (Checkers::new(3), 0);
+        let (mut checkers, mut proofs) = (Helpers::new(3, None), 0);
         for _ in 0..10 {
             let signatures: Vec<_> = (0..60).map(|place| signature(place, 60)).collect();
             let truths: Vec<_> =
-                signatures.iter().zip(0..).map(|(it, place)| (it.key, place % 5 != 0)).collect();
+                signatures.iter().zip(0..).map(|(it, place)| (it.publisher, place % 5 != 0)).collect();
             signatures.into_iter().for_each(|it| checkers.add(it));
             let mut truths = truths.into_iter();
             let mut take = |signature: &Unchecked| {
-                let (key, truth) = truths.next().unwrap();
-                assert!(signature.key == key && signature.holds().is_none_or(|it| it == truth));
+                let (publisher, truth) = truths.next().unwrap();
+                assert!(signature.publisher == publisher && signature.holds().is_none_or(|it| it == truth));
                 proofs += usize::from(signature.holds() == Some(true));
             };
             (0..2).for_each(|_| checkers.end_group(&mut take));
@@ -206,20 +233,20 @@ mod tests {
     #[test]
     fn a_stalled_helper_leaves_its_signature_to_the_core() {
         let taken = signature(1, 2);
-        Checkers::new(1).bench.await_check(&taken);
+        Helpers::new(1, None).bench.await_check(&taken);
         assert_eq!(taken.holds(), None);
     }
 
     #[test]
     fn one_key_cannot_fill_the_bench() {
-        let mut checkers = Checkers::new(1);
+        let mut checkers = Helpers::new(1, None);
         (0..60).for_each(|place| checkers.add(signature(place, 4)));
         assert_eq!(checkers.tasks.iter().filter(|(_, is_shared)| *is_shared).count(), 4 * MOST_FOR_KEY - 1);
     }
 
     #[test]
     fn no_helper_starts_without_a_backlog() {
-        let mut checkers = Checkers::new(3);
+        let mut checkers = Helpers::new(3, None);
         (0..WORTH_WAKING).for_each(|place| checkers.add(signature(place, 60)));
         assert!(checkers.helpers.is_empty());
     }
