@@ -59,6 +59,10 @@ impl<S: Suite, L: Store> Core<S, L> {
     }
 
     pub(super) fn handle_claim(&mut self, due: Instant, from: NodeId, head: Head, grounds: Grounds) {
+        // Nearly every claim is of a batch that is here.
+        if !self.context.has_chain(head.publisher) || head.end <= self.streams.head(head.publisher).end {
+            return;
+        }
         // Word of a batch can overtake it in the intake. If it is lost after all, the next shows the hole.
         let is_unread =
             grounds != Grounds::Start && self.context.intake.takes_turns(Source::Timed(head.publisher));
@@ -66,7 +70,7 @@ impl<S: Suite, L: Store> Core<S, L> {
         let is_signed =
             self.context.roster.member(head.publisher).is_some() && !self.streams.is_barred(head.publisher);
         let is_heeded = self.follows(head.publisher) && (is_signed || grounds == Grounds::Start);
-        if is_heeded && head.end > self.streams.head(head.publisher).end && !is_unread {
+        if is_heeded && !is_unread {
             self.repair.claim(due, head, from, grounds);
         }
     }

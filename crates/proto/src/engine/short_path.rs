@@ -19,7 +19,7 @@ use crate::store::{Record, Store};
 use crate::stream::Checked;
 use crate::stream::assembly::Locked;
 use crate::wire::batch::Batch;
-use crate::wire::{BodyKey, Datagram, Head};
+use crate::wire::{BodyKey, Datagram, Envelope, Head, Lane};
 
 /// A timed batch that waits for its signature to be checked, and perhaps for its shards to be decoded first.
 pub struct Unchecked {
@@ -162,22 +162,37 @@ impl<S: Suite, L: Store> Core<S, L> {
 
     /// Loads what these datagrams will need, all at once, so that their cache misses overlap. Nothing changes.
     pub fn read_group_ahead<'a>(&self, datagrams: impl Iterator<Item = &'a [u8]>) {
-        let sender = |datagram| match Datagram::decode(datagram)? {
-            Datagram::Sealed(envelope) => Some(envelope.from).filter(|&it| self.context.has_chain(it)),
-            _ => None,
-        };
-        let senders: SmallVec<[_; 64]> = datagrams.filter_map(sender).collect();
-        for &peer in &senders {
-            self.read_ahead(peer);
+        let mut publishers = SmallVec::<[_; 64]>::new();
+        for datagram in datagrams {
+            if let Some(Datagram::Sealed(Envelope { from, lane, .. })) = Datagram::decode(datagram)
+                && self.context.has_chain(from)
+            {
+                self.sessions.read_ahead(from);
+                publishers.extend((lane == Lane::Timed).then_some(from));
+            }
+        }
+        // The processor looks only a few hundred instructions ahead, so each loop is short.
+        for &it in &publishers {
             black_box((
-                self.streams.final_head(peer).end,
-                self.context.roster.member(peer).map(|it| it.keys.len()),
+                self.streams.head(it).end,
+                self.streams.is_barred(it),
+                self.streams.final_head(it).end,
             ));
         }
-        // These follow pointers that the first pass has loaded.
-        for &peer in &senders {
-            black_box(self.context.roster.member(peer).and_then(|it| Some(it.keys.last()?.0[0])));
+        for &it in &publishers {
+            black_box(newest_key(&self.context.roster, it));
         }
+    }
+
+    /// As [`Self::read_group_ahead`], for the parts that hear of a batch after its hand-over.
+    fn read_books_ahead(&self, records: &[Record]) {
+        let publisher = |it: &Record| {
+            if let Record::Batch { batch, .. } = it { Some(batch.header().publisher) } else { None }
+        };
+        let publishers = SmallVec::<[_; 64]>::from_iter(records.iter().filter_map(publisher));
+        publishers.iter().for_each(|&it| self.streams.read_tail_ahead(it));
+        publishers.iter().for_each(|&it| self.fairness.read_ahead(it));
+        self.streams.store.read_ahead(&publishers);
     }
 
     /// It has the sessions that open from the first call on, so ask before the first datagram.
@@ -229,6 +244,7 @@ impl<S: Suite, L: Store> Core<S, L> {
     pub(super) fn book_landed(&mut self) {
         let Some(&(last, _)) = self.landed.notes.last() else { return };
         let mut landed = std::mem::take(&mut self.landed);
+        self.read_books_ahead(&landed.records);
         for (record, (arrived, offset_ns)) in landed.records.drain(..).zip(landed.notes.drain(..)) {
             let Record::Batch { batch, arrival, .. } = record else { unreachable!("only batches land") };
             let checked = Checked { hash: batch.hash(), batch, timed: true, is_final: false };

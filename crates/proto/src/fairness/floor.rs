@@ -30,6 +30,10 @@ impl Floor {
         }
     }
 
+    pub fn first(&self) -> Option<i32> {
+        self.0.first().map(|span| span.least_us)
+    }
+
     pub fn least(&self) -> Option<i32> {
         self.0.iter().map(|span| span.least_us).min()
     }

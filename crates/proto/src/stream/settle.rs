@@ -39,6 +39,10 @@ impl<L: Store> Streams<L> {
         }
     }
 
+    pub fn read_tail_ahead(&self, publisher: NodeId) {
+        std::hint::black_box(self.tails.get(&publisher).and_then(|tail| Some(tail.back()?.end)));
+    }
+
     /// True if `place` was in the tail.
     fn advance(&mut self, publisher: NodeId, place: Place) -> bool {
         self.note_unproven(publisher, place.end);
