@@ -66,6 +66,10 @@ impl Chores {
                 None => wait_readable([signals, notes], deadline).map(|_| false)?,
             };
             self.pass_notes();
+            // The core thread rings when it has moved, and new threads start on its cores.
+            if self.shared.has_moved_seat.swap(false, Ordering::Acquire) || clock::mono() >= next_round {
+                self.shared.seat.clear();
+            }
             match self.signals.take() {
                 Some(Request::Stop) => break,
                 Some(Request::Reload) => {

@@ -13,15 +13,15 @@ use std::time::Duration;
 
 use crossbeam_queue::ArrayQueue;
 use evencast_proto::{Production, Unchecked};
-use evencast_sys::host::{Partner, clock};
+use evencast_sys::host::clock;
 use evencast_types::{Instant, NodeId};
 
 use crate::port::{Parcel, Port};
 
-/// A smaller backlog is nearly gone before a sleeping helper would be awake.
-const WORTH_WAKING: usize = 4;
-/// One more is woken for each so many more that wait. So one that is slow to wake holds up little.
-const WORTH_ANOTHER: usize = 2;
+/// A wake-up takes as long as eight checks on a virtual machine, and costs the waker more than one.
+const WORTH_WAKING: usize = 7;
+/// One more is woken for each so many more that wait.
+const WORTH_ANOTHER: usize = 8;
 /// Admission learns of a false signature only when the core comes to it, so helpers get no more of one key at a time.
 const MOST_FOR_KEY: usize = 4;
 const MOST_WAITING: usize = 256;
@@ -30,13 +30,16 @@ const LINGER: Duration = Duration::from_micros(120);
 /// Over time a helper waits awake for one part in this many, so a steady load keeps none spinning.
 const IDLE_ONE_PART_IN: u32 = 20;
 const IDLE_BURST: Duration = Duration::from_millis(50);
+/// Each check earns it this much more. So under load at most twice as many stay awake as are needed, and the core
+/// thread seldom has to wake one.
+const IDLE_PER_CHECK: Duration = Duration::from_micros(8);
 /// About two checks. A helper that takes longer has been stalled.
 const PATIENCE: Duration = Duration::from_micros(50);
 
 struct Bench {
     port: Option<Arc<Port>>,
     waiting: ArrayQueue<Arc<Unchecked>>,
-    sleepers: ArrayQueue<(Thread, Partner)>,
+    sleepers: ArrayQueue<Thread>,
     is_closed: AtomicBool,
 }
 
@@ -140,8 +143,7 @@ impl Helpers {
                 Err(_) => self.most = self.helpers.len(),
             }
         }
-        if let Some((thread, partner)) = self.bench.sleepers.pop() {
-            partner.keep_apart();
+        if let Some(thread) = self.bench.sleepers.pop() {
             thread.unpark();
         }
     }
@@ -166,6 +168,7 @@ fn help(bench: &Bench) {
                 let has_read = bench.port.as_ref().is_some_and(|port| port.read_for_the_core(&mut parcel));
                 if !has_read && let Some(task) = bench.waiting.pop() {
                     task.check::<Production>();
+                    idle_allowance_whole_at = idle_allowance_whole_at - IDLE_PER_CHECK * IDLE_ONE_PART_IN;
                 }
             }
             let idle_from = clock::mono();
@@ -181,7 +184,7 @@ fn help(bench: &Bench) {
                 break;
             }
         }
-        _ = bench.sleepers.push((std::thread::current(), Partner::current()));
+        _ = bench.sleepers.push(std::thread::current());
         std::thread::park();
     }
 }

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 
 use arc_swap::{ArcSwap, ArcSwapOption};
 use evencast_proto::post::FleetPlan;
-use evencast_sys::host::WakeFd;
+use evencast_sys::host::{Seat, WakeFd};
 use evencast_types::{NodeId, Roster};
 
 use crate::horizon::Oldest;
@@ -18,6 +18,9 @@ use crate::waker::Waker;
 pub struct Shared {
     pub waker: Waker,
     pub wire: Arc<Wire>,
+    /// The core thread's, if it has one. The chores keep the other threads off it.
+    pub seat: Seat,
+    pub has_moved_seat: AtomicBool,
     pub is_stopping: AtomicBool,
     pub durable: AtomicU64,
     /// This host's probes may leave by another uplink than its copies.
@@ -63,6 +66,8 @@ impl Shared {
         Ok(Self {
             waker: Waker::new()?,
             wire,
+            seat: Seat::default(),
+            has_moved_seat: AtomicBool::new(false),
             is_stopping,
             durable,
             has_several_uplinks: AtomicBool::new(false),

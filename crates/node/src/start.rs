@@ -55,6 +55,8 @@ pub fn assemble(config_file: &Path, parts: Parts) -> anyhow::Result<(Driver, Cho
 
     let fleet = FleetWatch::open(config.posts_file())?;
     let peers = roster.ids().len() - 1;
+    // They save a large venue's node 5% of its time, but would double a small one's memory.
+    evencast_sys::host::allow_huge_pages(tuning::is_large(peers));
     let Network { wire, plan, probing, links, uplinks } =
         Network::open(member.address, config.bind, &config.sender, &roster, &parts)?;
     let shared = Arc::new(Shared::new(wire)?);
@@ -154,7 +156,7 @@ pub fn assemble(config_file: &Path, parts: Parts) -> anyhow::Result<(Driver, Cho
     let time_source = TimeSource::new(parts.clock_error);
     let receiving = Receiving::new(Arc::clone(&shared), core.keyring(), tuning::helpers(&plan));
     let pieces = Pieces { me, receiving, core, clocks, link, tape, dispatch, probing, time_source, shared };
-    Ok((Driver::new(pieces, config.spin), chores))
+    Ok((Driver::new(pieces, config.spin, tuning::has_seat(&plan)), chores))
 }
 
 /// A venue that ran before there was a tape has yet to make its first block. Opening its log hides that age.

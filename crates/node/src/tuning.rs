@@ -48,6 +48,11 @@ pub fn helpers(plan: &Plan) -> usize {
     (plan.costs.threads as usize / 2).min(MOST_HELPERS)
 }
 
+/// Whether the node's other threads keep off the core thread's core. With few cores, the senders need that one too.
+pub fn has_seat(plan: &Plan) -> bool {
+    plan.costs.threads >= 3
+}
+
 fn threads_for(peers: usize, cores: usize) -> usize {
     let wanted = if peers <= PEERS_FOR_ONE_THREAD { 1 } else { peers / PEERS_PER_THREAD };
     let spare = cores.saturating_sub(1).min(FEW_THREADS).max(cores.saturating_sub(4));

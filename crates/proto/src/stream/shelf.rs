@@ -1,10 +1,11 @@
 //! Holds things for a short while, in bounded memory.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 use std::hash::Hash;
 use std::time::Duration;
 
 use evencast_types::{Instant, NodeId};
+use foldhash::HashMap;
 use rustc_hash::FxHashMap;
 
 /// More than a 25 Gbit/s link can bring while a body waits for its key.
@@ -29,7 +30,7 @@ struct Holding<K> {
 
 /// Each entry is held for the member that brought it. When the shelf is full, a member's new entries push out only
 /// its own oldest, so no flood costs another member anything.
-/// Peers choose the keys, hence the standard hasher; nothing depends on its order.
+/// Peers choose the keys, hence a hasher with a secret seed; nothing depends on its order.
 pub(crate) struct Shelf<K, V> {
     life: Duration,
     /// What an entry waits for may have arrived this long ago, and not have been read yet.
@@ -46,7 +47,7 @@ impl<K: Copy + Eq + Hash, V> Shelf<K, V> {
         Self {
             life,
             unread: Duration::ZERO,
-            items: HashMap::new(),
+            items: HashMap::default(),
             holdings: FxHashMap::default(),
             turns: VecDeque::new(),
             bytes: 0,

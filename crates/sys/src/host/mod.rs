@@ -20,7 +20,7 @@ mod xdp;
 
 pub use inbox::{Inbox, Received};
 pub use link::{LinkSocket, PACKET_HEADER_BYTES, packet_header};
-pub use placement::{Partner, lower_priority};
+pub use placement::{Seat, allow_huge_pages, lower_priority};
 pub use probe::ProbeSocket;
 pub use raw::RawSocket;
 pub use routes::{Exit, NextHop, Routes, Uplink};

@@ -1,31 +1,63 @@
 //! Keeping one thread out of another's way.
 
+use std::sync::atomic::{AtomicI32, AtomicUsize, Ordering::Relaxed};
+
 use nix::sched::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
 use nix::unistd::{Pid, gettid};
 
-/// A thread of this process that works beside the one that wakes it.
-#[derive(Clone, Copy, Debug)]
-pub struct Partner(Pid);
+/// The core on which one thread last ran, which the process's other threads leave to it.
+///
+/// Linux expects a waker to sleep soon. On a virtual machine, whose halted cores look taken, it often runs a woken thread
+/// on its waker's core, and each then waits there for the other's whole turn. The seated thread is not pinned, so the kernel
+/// can still move it away from another process.
+#[derive(Debug, Default)]
+pub struct Seat {
+    /// Zero until a thread has sat.
+    thread: AtomicI32,
+    core: AtomicUsize,
+}
 
-impl Partner {
-    /// The calling thread.
-    pub fn current() -> Self {
-        Self(gettid())
+impl Seat {
+    /// Only one thread calls this. It makes no system call, and is true if that thread has moved.
+    pub fn sit(&self) -> bool {
+        let Ok(core) = sched_getcpu() else { return false };
+        let has_moved = self.core.load(Relaxed) != core || self.thread.load(Relaxed) == 0;
+        if has_moved {
+            self.core.store(core, Relaxed);
+            self.thread.store(gettid().as_raw(), Relaxed);
+        }
+        has_moved
     }
 
-    /// Confines it to the caller's other cores, if the caller has any.
-    ///
-    /// Linux expects a waker to sleep soon. On a virtual machine, whose halted cores look taken, it often
-    /// queues the woken thread behind its waker, where that waits for milliseconds.
-    pub fn keep_apart(self) {
-        let others = || -> nix::Result<CpuSet> {
-            let mut cores = sched_getaffinity(Pid::from_raw(0))?;
-            cores.unset(sched_getcpu()?)?;
-            Ok(cores)
-        };
-        // The kernel refuses an empty set, and the thread then stays as it was.
-        let _ = others().and_then(|cores| sched_setaffinity(self.0, &cores));
+    /// Confines the other threads to the seated one's other cores.
+    pub fn clear(&self) {
+        let is_taken = self.thread.load(Relaxed) != 0;
+        let Some(Ok(threads)) = is_taken.then(|| std::fs::read_dir("/proc/self/task")) else { return };
+        self.clear_of(threads.flatten().filter_map(|it| it.file_name().to_str()?.parse().ok()));
     }
+
+    fn clear_of(&self, threads: impl Iterator<Item = i32>) -> Option<()> {
+        let seated = self.thread.load(Relaxed);
+        let all = sched_getaffinity(Pid::from_raw(seated)).ok()?;
+        let (cores, mut others) = (Vec::from_iter(cores_of(&all)), all);
+        others.unset(self.core.load(Relaxed)).ok()?;
+        for thread in threads.filter(|&it| it != seated).map(Pid::from_raw) {
+            // A thread that somebody else has placed stays where it is.
+            let is_ours = |its: CpuSet| {
+                let lacking = cores.iter().filter(|&&core| its.is_set(core) != Ok(true)).count();
+                lacking <= 1 && cores_of(&its).count() + lacking == cores.len()
+            };
+            if sched_getaffinity(thread).is_ok_and(|its| its != others && is_ours(its)) {
+                // The kernel refuses an empty set, and the thread then stays as it was.
+                let _ = sched_setaffinity(thread, &others);
+            }
+        }
+        Some(())
+    }
+}
+
+fn cores_of(set: &CpuSet) -> impl Iterator<Item = usize> {
+    (0..CpuSet::count()).filter(|&core| set.is_set(core) == Ok(true))
 }
 
 /// Makes the calling thread, and those that it starts, give way to the others.
@@ -34,22 +66,35 @@ pub fn lower_priority(by: i32) {
     unsafe { libc::nice(by) };
 }
 
+/// Whether the kernel may back this process's memory with huge pages, from now on.
+pub fn allow_huge_pages(is_allowed: bool) {
+    // Only a seccomp filter can refuse this.
+    let _ = nix::sys::prctl::set_thp_disable(!is_allowed);
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
-    fn a_partner_loses_one_core_however_often_it_is_kept_apart_and_never_its_last() {
-        let count = |thread| {
-            let cores = sched_getaffinity(thread).unwrap();
-            (0..CpuSet::count()).filter(|&core| cores.is_set(core) == Ok(true)).count()
-        };
+    fn a_thread_leaves_the_seat_wherever_that_moves_unless_it_has_been_pinned() {
+        let cores = |thread| Vec::from_iter(cores_of(&sched_getaffinity(Pid::from_raw(thread)).unwrap()));
         let (tell, told) = std::sync::mpsc::sync_channel(0);
-        let thread = std::thread::spawn(move || while tell.send(Partner::current()).is_ok() {});
-        let (partner, all) = (told.recv().unwrap(), count(Pid::from_raw(0)));
-        for _ in 0..3 {
-            partner.keep_apart();
-            assert_eq!(count(partner.0), (all - 1).max(1));
+        let thread = std::thread::spawn(move || while tell.send(gettid().as_raw()).is_ok() {});
+        let (other, all, seat) = (told.recv().unwrap(), cores(0), Seat::default());
+        assert!(seat.sit());
+        for &core in &all {
+            seat.core.store(core, Relaxed);
+            seat.clear_of([other, gettid().as_raw()].into_iter());
+            assert_eq!(cores(other), Vec::from_iter(all.iter().copied().filter(|&it| it != core || all.len() == 1)));
+            assert_eq!(cores(0), all);
+        }
+        if all.len() > 2 {
+            let mut one = CpuSet::new();
+            one.set(all[0]).unwrap();
+            sched_setaffinity(Pid::from_raw(other), &one).unwrap();
+            seat.clear_of([other].into_iter());
+            assert_eq!(cores(other), all[..1]);
         }
         drop(told);
         thread.join().unwrap();
