@@ -13,6 +13,11 @@ use clap::Parser;
 
 use commands::{node, operate, post, probe, trade};
 
+/// Other threads free what the core thread has allocated. glibc does that under a lock, for which an order then sleeps.
+#[cfg(not(feature = "testbed"))]
+#[global_allocator]
+static HEAP: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const EXAMPLES: &str = "\
 Examples:
   evencast node --config node.toml     run a node

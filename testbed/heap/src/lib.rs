@@ -1,4 +1,4 @@
-//! mimalloc for a simulation, and the system's allocator for every other command of the same program.
+//! mimalloc behind a cache for a simulation, and plain mimalloc for every other command of the same program.
 //!
 //! A simulation's threads free each other's packets, which glibc does under a lock. The daemons of the lab must
 //! allocate as they do in production. journal/simulator-cost.md has what this gains.
@@ -7,13 +7,14 @@
 
 mod recent;
 
-use std::alloc::{GlobalAlloc, Layout, System};
+use std::alloc::{GlobalAlloc, Layout};
 use std::ffi::{CStr, OsStr};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::sync::LazyLock;
 
+use mimalloc::MiMalloc;
 use recent::Recent;
 
 const VARIABLE: &CStr = c"EVENCAST_SIMULATING";
@@ -24,7 +25,7 @@ static IS_SIMULATING: LazyLock<bool> = LazyLock::new(|| {
     !unsafe { libc::getenv(VARIABLE.as_ptr()) }.is_null()
 });
 
-/// Starts this command again, on mimalloc. Returns if it already is, or if that fails.
+/// Starts this command again, with that cache. Returns if it already is, or if that fails.
 pub fn restart_for_a_simulation() {
     if let (false, Ok(program)) = (*IS_SIMULATING, std::env::current_exe()) {
         let variable = OsStr::from_bytes(VARIABLE.to_bytes());
@@ -38,17 +39,19 @@ pub struct Heap;
 unsafe impl GlobalAlloc for Heap {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         // SAFETY: see above.
-        unsafe { if *IS_SIMULATING { Recent.alloc(layout) } else { System.alloc(layout) } }
+        unsafe { if *IS_SIMULATING { Recent.alloc(layout) } else { MiMalloc.alloc(layout) } }
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         // SAFETY: see above.
-        unsafe { if *IS_SIMULATING { Recent.alloc_zeroed(layout) } else { System.alloc_zeroed(layout) } }
+        unsafe { if *IS_SIMULATING { Recent.alloc_zeroed(layout) } else { MiMalloc.alloc_zeroed(layout) } }
     }
 
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         // SAFETY: see above.
-        unsafe { if *IS_SIMULATING { Recent.dealloc(block, layout) } else { System.dealloc(block, layout) } }
+        unsafe {
+            if *IS_SIMULATING { Recent.dealloc(block, layout) } else { MiMalloc.dealloc(block, layout) }
+        }
     }
 
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
@@ -57,7 +60,7 @@ unsafe impl GlobalAlloc for Heap {
             if *IS_SIMULATING {
                 Recent.realloc(block, layout, size)
             } else {
-                System.realloc(block, layout, size)
+                MiMalloc.realloc(block, layout, size)
             }
         }
     }
