@@ -215,20 +215,20 @@ mod tests {
 
     #[test]
     fn each_signature_comes_back_in_order_with_its_own_proof_or_none() {
-        let (mut checkers, mut proofs) = (Helpers::new(3, None), 0);
+        let (mut helpers, mut proofs) = (Helpers::new(3, None), 0);
         for _ in 0..10 {
             let signatures: Vec<_> = (0..60).map(|place| signature(place, 60)).collect();
             let truths: Vec<_> =
                 signatures.iter().zip(0..).map(|(it, place)| (it.publisher, place % 5 != 0)).collect();
-            signatures.into_iter().for_each(|it| checkers.add(it));
+            signatures.into_iter().for_each(|it| helpers.add(it));
             let mut truths = truths.into_iter();
             let mut take = |signature: &Unchecked| {
                 let (publisher, truth) = truths.next().unwrap();
                 assert!(signature.publisher == publisher && signature.holds().is_none_or(|it| it == truth));
                 proofs += usize::from(signature.holds() == Some(true));
             };
-            (0..2).for_each(|_| checkers.end_group(&mut take));
-            assert!(truths.len() == 0 && !checkers.has_any());
+            (0..2).for_each(|_| helpers.end_group(&mut take));
+            assert!(truths.len() == 0 && !helpers.has_any());
         }
         assert!(proofs > 0);
     }
@@ -242,15 +242,15 @@ mod tests {
 
     #[test]
     fn one_key_cannot_fill_the_bench() {
-        let mut checkers = Helpers::new(1, None);
-        (0..60).for_each(|place| checkers.add(signature(place, 4)));
-        assert_eq!(checkers.tasks.iter().filter(|(_, is_shared)| *is_shared).count(), 4 * MOST_FOR_KEY - 1);
+        let mut helpers = Helpers::new(1, None);
+        (0..60).for_each(|place| helpers.add(signature(place, 4)));
+        assert_eq!(helpers.tasks.iter().filter(|(_, is_shared)| *is_shared).count(), 4 * MOST_FOR_KEY - 1);
     }
 
     #[test]
     fn no_helper_starts_without_a_backlog() {
-        let mut checkers = Helpers::new(3, None);
-        (0..WORTH_WAKING).for_each(|place| checkers.add(signature(place, 60)));
-        assert!(checkers.helpers.is_empty());
+        let mut helpers = Helpers::new(3, None);
+        (0..WORTH_WAKING).for_each(|place| helpers.add(signature(place, 60)));
+        assert!(helpers.helpers.is_empty());
     }
 }

@@ -64,7 +64,7 @@ pub use tuning::SPIN;
 /// Runs a node until SIGTERM or SIGINT. It takes over the process's signals and panics, so call
 /// it from the main thread before any other has started.
 pub fn run(config_file: &Path, parts: Parts) -> anyhow::Result<()> {
-    abort_on_panic();
+    prepare_process();
     let (driver, mut chores) = start::assemble(config_file, parts)?;
     supervise(&mut chores, || driver.run())
 }
@@ -93,6 +93,12 @@ fn supervise(
     chores.finish();
     last_words("");
     outcome
+}
+
+fn prepare_process() {
+    // The allocator asks for huge pages, which would double a small process's memory.
+    evencast_sys::host::allow_huge_pages(false);
+    abort_on_panic();
 }
 
 /// A node that has lost a thread would look alive and serve nobody. Its log survives a crash. Only the clerk is started

@@ -168,3 +168,50 @@ impl Port {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use evencast_sys::host::UdpSocket;
+
+    use super::*;
+    use crate::sender::Wire;
+
+    #[test]
+    fn datagrams_come_once_and_in_order_whoever_reads_them() {
+        const COUNT: u32 = 5000;
+        let [socket, sender] = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0".parse().unwrap()).unwrap());
+        let (address, (twins, raw, links, queues)) = (socket.local_address().unwrap(), Default::default());
+        let shared = Shared::new(Arc::new(Wire { socket, twins, raw, links, queues })).unwrap();
+        let (port, is_over) = (Port::new(Arc::new(shared), &Keyring::default()), AtomicBool::new(false));
+        let (mut parcel, mut got, give_up) =
+            (Parcel::default(), Vec::new(), clock::mono() + Duration::from_secs(60));
+        let helped = std::thread::scope(|scope| {
+            let help = || {
+                let (mut parcel, mut reads) = (Parcel::default(), 0);
+                while !is_over.load(SeqCst) {
+                    reads += usize::from(port.read_for_the_core(&mut parcel));
+                    std::thread::sleep(Duration::from_micros(20));
+                }
+                reads
+            };
+            let helpers = [(); 2].map(|()| scope.spawn(help));
+            for first in (0..COUNT).step_by(50) {
+                port.set_inviting(first % 150 != 0);
+                (first..first + 50)
+                    .for_each(|number| _ = sender.send([(address, &number.to_be_bytes()[..])]));
+                while got.len() < first as usize + 50 && clock::mono() < give_up {
+                    if port.read(&mut parcel, clock::mono()) {
+                        got.extend(parcel.bytes.as_chunks().0.iter().copied().map(u32::from_be_bytes));
+                    }
+                    std::thread::sleep(Duration::from_micros(20));
+                }
+            }
+            is_over.store(true, SeqCst);
+            helpers.map(|it| it.join().unwrap()).iter().sum::<usize>()
+        });
+        port.set_inviting(false);
+        assert!(got.into_iter().eq(0..COUNT) && helped > 0 && port.is_left_alone());
+    }
+}

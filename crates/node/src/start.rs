@@ -55,7 +55,7 @@ pub fn assemble(config_file: &Path, parts: Parts) -> anyhow::Result<(Driver, Cho
 
     let fleet = FleetWatch::open(config.posts_file())?;
     let peers = roster.ids().len() - 1;
-    // They save a large venue's node 5% of its time, but would double a small one's memory.
+    // They save a large venue's node 5% of its time.
     evencast_sys::host::allow_huge_pages(tuning::is_large(peers));
     let Network { wire, plan, probing, links, uplinks } =
         Network::open(member.address, config.bind, &config.sender, &roster, &parts)?;

@@ -40,7 +40,7 @@ const HUNG_AFTER: Duration = Duration::from_secs(10);
 
 /// Runs until SIGTERM or SIGINT. Call it from the main thread before any other has started.
 pub fn run(config_file: &Path) -> anyhow::Result<()> {
-    crate::abort_on_panic();
+    crate::prepare_process();
     let signals = Signals::catch()?;
     evencast_sys::host::checks::raise_descriptor_limit();
     let config = ArchiveConfig::read(config_file)?;

@@ -43,7 +43,7 @@ const STALE_AFTER: Duration = Duration::from_secs(2);
 
 /// Runs a post until SIGTERM or SIGINT, on the terms of [`crate::run`]. It uses no estimator of `parts`.
 pub fn run(config_file: &Path, parts: Parts) -> anyhow::Result<()> {
-    crate::abort_on_panic();
+    crate::prepare_process();
     let signals = Signals::catch()?;
     let config = &PostConfig::read(config_file)?;
     let config_watch = ConfigWatch::open(config_file, Reading::of_post)?;

@@ -101,7 +101,7 @@ struct Record {
 /// One publisher's.
 #[derive(Default)]
 pub(super) struct Stragglers {
-    last_copy: Instant,
+    pub last_copy: Instant,
     record: Option<Box<Record>>,
 }
 

@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::hash::Hash;
 use std::time::Duration;
 
+use ahash::HashMap;
 use evencast_types::{Instant, NodeId};
-use foldhash::HashMap;
 use rustc_hash::FxHashMap;
 
 /// More than a 25 Gbit/s link can bring while a body waits for its key.

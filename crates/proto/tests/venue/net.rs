@@ -269,13 +269,14 @@ impl Net {
         }
     }
 
-    pub fn inject(&mut self, node: usize, mut datagram: Vec<u8>) {
+    pub fn inject(&mut self, node: usize, sealed: Vec<u8>) {
         let now = self.clock(node);
         // As the daemon does it. The simulator and the other rigs leave the checks to the core.
         self.drain(node);
         self.core(node).end_whole_turn(now.mono);
-        let mut unchecked = Vec::new();
-        self.core(node).open_datagram(now, &mut datagram, &mut unchecked);
+        let (mut datagram, mut unchecked) = (Vec::new(), Vec::new());
+        let arrived = self.core(node).keyring().open::<Production>(now, &sealed, &mut datagram);
+        self.core(node).open_datagram(arrived, &mut datagram, &mut unchecked);
         let mut landing = self.core(node).landing();
         for signature in unchecked {
             signature.check::<Production>();

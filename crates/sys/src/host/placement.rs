@@ -86,7 +86,10 @@ mod tests {
         for &core in &all {
             seat.core.store(core, Relaxed);
             seat.clear_of([other, gettid().as_raw()].into_iter());
-            assert_eq!(cores(other), Vec::from_iter(all.iter().copied().filter(|&it| it != core || all.len() == 1)));
+            assert_eq!(
+                cores(other),
+                Vec::from_iter(all.iter().copied().filter(|&it| it != core || all.len() == 1))
+            );
             assert_eq!(cores(0), all);
         }
         if all.len() > 2 {
