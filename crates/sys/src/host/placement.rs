@@ -1,5 +1,6 @@
 //! Keeping one thread out of another's way.
 
+use std::path::Path;
 use std::sync::atomic::{AtomicI32, AtomicUsize, Ordering::Relaxed};
 
 use nix::sched::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
@@ -33,7 +34,7 @@ impl Seat {
     pub fn clear(&self) {
         let is_taken = self.thread.load(Relaxed) != 0;
         let Some(Ok(threads)) = is_taken.then(|| std::fs::read_dir("/proc/self/task")) else { return };
-        self.clear_of(threads.flatten().filter_map(|it| it.file_name().to_str()?.parse().ok()));
+        self.clear_of(threads.flatten().filter_map(|it| own_id(&it.path())));
     }
 
     fn clear_of(&self, threads: impl Iterator<Item = i32>) -> Option<()> {
@@ -54,6 +55,12 @@ impl Seat {
         }
         Some(())
     }
+}
+
+/// The name of a thread's folder may be its id in an outer namespace, which here is another thread's or nobody's.
+fn own_id(folder: &Path) -> Option<i32> {
+    let status = std::fs::read_to_string(folder.join("status")).ok()?;
+    status.lines().find_map(|it| it.strip_prefix("NSpid:"))?.split_whitespace().last()?.parse().ok()
 }
 
 fn cores_of(set: &CpuSet) -> impl Iterator<Item = usize> {
@@ -83,6 +90,7 @@ mod tests {
         let thread = std::thread::spawn(move || while tell.send(gettid().as_raw()).is_ok() {});
         let (other, all, seat) = (told.recv().unwrap(), cores(0), Seat::default());
         assert!(seat.sit());
+        assert_eq!(own_id(Path::new("/proc/thread-self")), Some(gettid().as_raw()));
         for &core in &all {
             seat.core.store(core, Relaxed);
             seat.clear_of([other, gettid().as_raw()].into_iter());
