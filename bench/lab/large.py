@@ -25,7 +25,7 @@ from typing import Any, NamedTuple
 # Daemons and orders a second.
 RUNS = {"full": (1000, 20_000), "wide": (4000, 2000)}
 VENUE = "--vouch all --pin-subnets --attack host-only --no-twin --flow capped --district-gap 10"
-LAB = "--couriers 1 --check 4 --start-anyway"
+LAB = "--relaxed --couriers 2 --check 4 --start-anyway"
 CUT_AT_S, DOWN_FOR_S = 32, 5
 FLOWING = "orders are flowing"
 
@@ -101,7 +101,7 @@ def plan(args: argparse.Namespace) -> None:
 
 
 def start_part(
-    args: argparse.Namespace, place: int, folder: Path, *more: str
+    args: argparse.Namespace, place: int, folder: Path
 ) -> subprocess.Popen[bytes]:
     own = f"--machines {args.machines} --place {place} --sample {args.sample} --start-limit {args.start_limit}"
     command = [
@@ -111,7 +111,6 @@ def start_part(
         *venue(args),
         *LAB.split(),
         *own.split(),
-        *more,
     ]
     paths = [
         "--scenario",
@@ -151,7 +150,7 @@ def rehearse(args: argparse.Namespace) -> None:
     cut = victim(args)
 
     def start(place: int) -> subprocess.Popen[bytes]:
-        return start_part(args, place, Path(f"{args.dir}-{place}"), "--relaxed")
+        return start_part(args, place, Path(f"{args.dir}-{place}"))
 
     parts = [start(place) for place in range(args.count)]
     try:

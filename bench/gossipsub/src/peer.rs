@@ -126,6 +126,7 @@ impl Peer {
             | Request::AskTime { .. }
             | Request::Copy(_)
             | Request::Select(_)
+            | Request::Bookmark { .. }
             | Request::Tape { .. } => return,
             Request::Subscribe { .. } => {
                 self.subscribers.push(client.clone());
