@@ -3,6 +3,7 @@
 
 Commands that need a real host are in `bash` blocks, which are not run.
 It takes the path of an `evencast` binary, and that of the directory which holds docs/ and examples/.
+`--production` after them leaves out the page that needs the lab.
 """
 
 import os
@@ -14,7 +15,9 @@ from pathlib import Path
 
 PATIENCE_S = 900
 # The pages that a reader follows in one shell. The first command of each walk opens that shell.
-WALKS = [["first-venue.md"], ["governing.md", "posts.md", "admitting.md"]]
+WALKS = [["trial.md"], ["governing.md", "posts.md", "admitting.md"]]
+# This one needs the lab, and runs in any shell.
+LAB_WALK = ["first-venue.md"]
 
 
 def pattern_of(shown: str) -> str:
@@ -24,9 +27,10 @@ def pattern_of(shown: str) -> str:
     return "".join(re.escape(fixed) + it for fixed, it in zip(parts[::2], [*varying, ""], strict=True))
 
 
-def walk(binary: Path, root: Path, pages: list[str]) -> None:
+def walk(binary: Path, root: Path, pages: list[str], shell: str | None = None) -> None:
     manual = "".join((root / "docs" / page).read_text() for page in pages)
-    (_, opening), *steps = re.findall(r"```(sh|text)\n(.*?)```", manual, re.DOTALL)
+    steps = re.findall(r"```(sh|text)\n(.*?)```", manual, re.DOTALL)
+    opening = shell or steps.pop(0)[1]
     with tempfile.NamedTemporaryFile("w") as script, tempfile.TemporaryDirectory() as scratch:
         # A failure before `&&` would not end the script.
         commands = (
@@ -58,10 +62,12 @@ def walk(binary: Path, root: Path, pages: list[str]) -> None:
     print(f"the walk through {pages} ran, and printed what its {len(shown)} examples show")
 
 
-def main(binary: Path, root: Path) -> None:
+def main(binary: Path, root: Path, has_lab: bool) -> None:
+    if has_lab:
+        walk(binary, root, LAB_WALK, "bash")
     for pages in WALKS:
         walk(binary, root, pages)
 
 
 if __name__ == "__main__":
-    main(*(Path(argument).resolve() for argument in sys.argv[1:]))
+    main(Path(sys.argv[1]).resolve(), Path(sys.argv[2]).resolve(), sys.argv[3:] != ["--production"])

@@ -4,7 +4,7 @@ A tester, a model, found it on real daemons. No order is lost, but orders miss t
 
 **The promise.** With [auctions](../../docs/trading.md#auctions), an order waits half a step longer on average. A publisher may send 50,000 orders a second.
 
-**How it shows.** Set up [a venue on one machine](../../docs/first-venue.md), and run the first line before the nodes start.
+**How it shows.** Set up [a venue on one machine](../../docs/trial.md), and run the first line before the nodes start.
 
 ```sh
 printf '\n[tape]\nauction_ms = 1000\n' >> venue.toml

@@ -176,14 +176,14 @@ impl fmt::Display for Reason {
             Self::PlacedLate { usual_sync } if usual_sync > SLOW_SYNC => {
                 return write!(
                     out,
-                    "the tape places over a tenth of its orders late, so answers can pass them; its batches wait over \
+                    "the tape displaces over a tenth of its orders, so answers can pass them; its batches wait over \
                      {} ms for its disk to sync, so it needs a quicker disk, or cores of its own",
                     SLOW_SYNC.as_millis()
                 );
             }
             Self::PlacedLate { .. } => {
-                "the tape places over a tenth of its orders late, so answers can pass them; look for loss or overload \
-                 on the way to the clerks"
+                "the tape displaces over a tenth of its orders, so answers can pass them; look for loss or overload \
+                 on the route to the clerks"
             }
             Self::QueuesForLink => {
                 "copies queue for this host's link; check `sender.link_mbit_s`, and what else it sends"
