@@ -27,7 +27,7 @@
 
 ## The manual of 0.5.0
 
-**The problem.** The fixes and features since 0.4.0 had brought the manual to 21,900 words, where the limit was 20,000. The changelog had 8,800, since each fix had added a line to one flat list. A trader's first page ran three nodes on loopback, where no order is ever held or late, and confirmation takes a few milliseconds.
+**The problem.** The fixes and features since 0.4.0 had brought the manual to 21,900 words, where the limit was 20,000. The changelog had 8,800, since each fix had added a line to one flat list. A trader's first page ran three nodes on loopback, which shows nothing of a worldwide venue's hold or its time to confirmation.
 
 | Question | Options | Why this one |
 |---|---|---|
@@ -35,6 +35,6 @@
 | `late` meant a copy after its instant, an order that lost its place on the tape, a retry after a long time, and an engine that starts after the others | Rename the tape's field, or **change the prose** | Released clients read the field `late`. So prose and `status` now call such an order *displaced*, and the field's entry says so. The other two uses got plain words |
 | `share` meant a firm's part of the venue, and a lender's part of a key | | The first is a command's name, so the second became *part* |
 | The table of metrics repeated the alert rules | Keep both, or **list only what the rules do not explain** | Each rule already has its threshold and its summary, and a test checks the names in both |
-| The changelog listed about 110 fixes | Keep them, or **name each kind once, under its reader** | Each has a file in bugs/. Every upgrade step of every release stays, and those are most of what is left |
+| The changelog listed 89 fixes | Keep them, or **name each kind once, under its reader** | Each has a file in bugs/. Every upgrade step of every release stays, and those are most of what is left |
 
-The three steps of 0.4.0 for owners of posts had stood among its features, where an operator who read only "Upgrading" missed them. They are now steps.
+The steps of 0.4.0 for owners of posts had stood among its features, where an operator who read only "Upgrading" missed them. They are now steps.
