@@ -39,7 +39,7 @@ The table has the share of that node's orders with over 10 ms of added delay, an
 | Full datagrams for peers with no relays, and their extra shard (below) from 24 shards on, not 8 | 3.0%, 1.5% | 0, 0 |
 | Up to 40 ms early | 3.0%, 0.4% | 0, 0 |
 
-Sending early by itself, which the last round had proposed, gained least. Taking the last free slot wastes the wire of the next few milliseconds, which no later batch can reach.
+Sending early by itself, which had been proposed earlier, gained least. Taking the last free slot wastes the wire of the next few milliseconds, which no later batch can reach.
 
 | Also tried | Result |
 |---|---|

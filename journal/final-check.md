@@ -102,7 +102,7 @@ They were a `gap` over a young order, a missing and a false `key_replaced`, a cr
 
 ## What the checker checks
 
-The ids are those of the list of promises that this round began with, and the names are those of [the guarantees](../docs/guarantees.md#delivery).
+The ids are those of the list of promises that this work began with, and the names are those of [the guarantees](../docs/guarantees.md#delivery).
 
 | Promise | What `check.py` holds against the record | What it leaves out |
 |---|---|---|

@@ -125,7 +125,7 @@ At 12 nodes a review is a lone survey, and replaces what was known. There `rush-
 
 Read and not run: a panel member passes on what it found alone as its vote, which skips the check that an anchor far upstream holds for all senders.
 
-The search over the catalogue as it was before this round (`--search 128 --nodes 60 --seconds 8`, seeds 4 and 5) found no gain, and harm only from silence: up to 35 ms from a victim's drained town.
+The search over the catalogue as it was before this work (`--search 128 --nodes 60 --seconds 8`, seeds 4 and 5) found no gain, and harm only from silence: up to 35 ms from a victim's drained town.
 
 The lesson is that of round one. The lone survey is the weakest judge, and anyone who can split a panel gets to choose it.
 

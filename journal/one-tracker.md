@@ -139,7 +139,7 @@ on new seeds. The venue is open, with 1,000 `clean` nodes and 1,000 orders a sec
 | Attack, seed 9402, at 180 s | Panels | | | None | All | 6,391 |
 | | One tracker | 110 ms | 22 ms | None | 71% | **593** |
 
-**The panels stay.** One tracker sends the busiest router six to eleven times fewer probes, and has 4,300 fewer lines. But under the brief's adversary the venue still does not work after 400 s,
+**The panels stay.** One tracker sends the busiest router six to eleven times fewer probes, and has 4,300 fewer lines. But under the threat model's adversary the venue still does not work after 400 s,
 and the head start ranks above the load. It misses the budget of 350 all the same. Its tests were not run to the end. This comparison took eleven minutes, and should have come before the second attempt.
 
 ## Mending the panels instead

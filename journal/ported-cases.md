@@ -18,5 +18,5 @@ Twenty-five scripts that had shown bugs no longer ran with 0.4.0. They had been 
 
 ## What they showed
 
-I expected a few failures, after this round's redesigns of the log and the tip. Twenty-two passed at the first try, on a busy machine. Of the rest, one had a slip of mine, and two could not set up under that load.
+I expected a few failures, after the redesigns of the log and the tip. Twenty-two passed at the first try, on a busy machine. Of the rest, one had a slip of mine, and two could not set up under that load.
 None was run against the release that had its bug, since those lack the commands that they now use.

@@ -100,7 +100,7 @@ These verdicts come from reading the changes to tests, judges and measures betwe
 
 ### Still weaker
 
-These are the rows of the second check. A quotation is from the design or from the brief for this release.
+These are the rows of the second check. A quotation is from the design or from the plan for this release.
 
 | Test | Now |
 |---|---|

@@ -50,7 +50,7 @@ One allowance let any open venue of six tests lose to a routed block with borrow
 so **this is not restored**. The allowance now covers only that liar, up to its lie, on that network and on seed 61, where it wins or not as the draws fall, and the listed venue is held to no gain there as well as the pinned one.
 
 ## What stays weaker, and which sentence orders it
-These are the rows of [the review's table](promises-check-0.3.md#still-weaker) that were not restored. The sentences are from the design and the brief for this release.
+These are the rows of [the review's table](promises-check-0.3.md#still-weaker) that were not restored. The sentences are from the design and the plan for this release.
 
 | Test | The sentence |
 |---|---|

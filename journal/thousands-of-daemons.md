@@ -4,7 +4,7 @@
 
 The machines are rented VMs with 8 cores of AMD EPYC. Tunnels that use those cores join them, their speeds differ, and their hosts keep some of their time, which is called stolen here. Each figure is of one run of `bench/lab/large.py`, under `host-only`, on seed 7101, built without link-time optimisation unless it says otherwise. A clerk's machine loses power for 5 s at about 32 s, and Asia is cut off from 50 to 60 s. Only that machine's logs are on a disk, and the others' are in memory. The *others* are the nodes that were never cut off or lost.
 
-**The brief's full size cannot be had.** 4,000 daemons at 20,000 orders/s need about 6,000 cores with their lab, and at most 2,048 can be rented at once.
+**The goal's full size cannot be had.** 4,000 daemons at 20,000 orders/s need about 6,000 cores with their lab, and at most 2,048 can be rented at once.
 
 ## Twelve machines
 

@@ -6,6 +6,6 @@
 
 **Cause.** The witness promised the number that its own clock gave, and kept that promise.
 
-**Fix.** It was mended before this round. A witness promises only what the publisher proposes. Its clock is a guess that binds nobody, and counts only if most witnesses' clocks agree. The case that first showed it passes.
+**Fix.** It was mended earlier. A witness promises only what the publisher proposes. Its clock is a guess that binds nobody, and counts only if most witnesses' clocks agree. The case that first showed it passes.
 
 **Tests.** `a_minority_of_fast_clocks_neither_raises_a_publishers_numbers_nor_holds_it_up` in `crates/proto/tests/venue/restarts.rs`.

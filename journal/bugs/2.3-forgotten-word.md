@@ -6,7 +6,7 @@
 
 **Cause.** Promises and acknowledgements lived in memory.
 
-**Fix.** It was mended before this round: each is in the log before it is sent. See [keeping word](../keeping-word.md). The case that first showed it passes.
+**Fix.** It was mended earlier: each is in the log before it is sent. See [keeping word](../keeping-word.md). The case that first showed it passes.
 
 What was left is that a witness with a new disk had no word at all until its publisher next spoke. That is [bug 7.1](7.1-new-disks-consent-to-a-withdrawal.md).
 

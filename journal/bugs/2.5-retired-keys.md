@@ -6,7 +6,7 @@
 
 **Cause.** Each run of batches needed the witnesses' testimony, and fined its honest source as a forger.
 
-**Fix.** It was mended before this round: a node asks once for the key's last batch, and walks back from there by hashes. See [closings](../closings.md). All three cases pass.
+**Fix.** It was mended earlier: a node asks once for the key's last batch, and walks back from there by hashes. See [closings](../closings.md). All three cases pass.
 
 Two relatives were found since. They are [7.2](7.2-stray-under-an-old-key-stops-the-start.md) and [7.3](7.3-joiners-never-get-a-leavers-orders.md).
 

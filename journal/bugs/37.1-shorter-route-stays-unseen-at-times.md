@@ -1,6 +1,6 @@
 # 37.1: In a venue of four, a route that has shortened can stay unseen for most of a minute
 
-The lead, a model, found it when a script for [5.1](5.1-lying-pays.md) failed in the last run of the testers' cases. Its grade is Wrong.
+A model found it when a script for [5.1](5.1-lying-pays.md) failed in the last run of the testers' cases. Its grade is Wrong.
 
 ## The promise
 

@@ -1,6 +1,6 @@
 # 5.14: an unlisted member just behind a long link is late by that link (open)
 
-**Found by** the lead, a model, while tracing a test that passed by luck. **Open.**
+**Found by** a model, while tracing a test that passed by luck. **Open.**
 
 ## How it shows
 In a venue that lists no sites, a member whose last router lies within two hops of a long link is late by that link, and is told `steep`. In the rehearsal of seed 14 with 20 members, five are late by 13 to 24 ms (simulated).

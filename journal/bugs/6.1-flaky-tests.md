@@ -1,6 +1,6 @@
 # 6.1: tests that fail now and then (open)
 
-**Found by** CI, which refused two submissions, and traced by the tester of flaky tests, a model, at 44c44f3. The lead, a model, traced the rest. Figures from the rehearsal are simulated.
+**Found by** CI, which refused two submissions, and traced by the tester of flaky tests, a model, at 44c44f3. Another model traced the rest. Figures from the rehearsal are simulated.
 
 **Since then** CI judges microseconds and rates only in virtual time, and [a later entry](../steady-ci.md) has that. The failures under load that this entry ends with now belong to the benchmark.
 
