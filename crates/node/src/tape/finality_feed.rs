@@ -105,17 +105,17 @@ impl FinalityFeed {
             (self.next, self.start) = (ledger.blocks(), Some((ledger.clone(), BTreeMap::new())));
             return;
         };
-        let mut news = entry.as_final();
         self.next = entry.numbers().end;
+        let mut news = entry.into_final(|batch, time| {
+            if self.start.is_none() {
+                on_read(batch, time);
+            }
+        });
         if let Some((_, ends)) = &self.start {
             trim_for_replay(&mut news, ends);
             if news.links.is_empty() {
                 return;
             }
-        } else {
-            let entries = entry.certified.blocks.iter().flat_map(|it| &it.entries);
-            let batches = news.links.iter().filter_map(|link| link.batch.as_ref());
-            batches.zip(entries).for_each(|(batch, entry)| on_read(batch, entry.time));
         }
         self.queue(news);
     }
