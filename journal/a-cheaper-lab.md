@@ -29,6 +29,30 @@ An untimed host gets its datagrams each 0.5 ms, stamped with when they were due,
 
 I expected the couriers to gain most. They did not: they were seconds behind in every run, and a courier that is far behind already groups its frames by host. An untimed host's stamped inlet also costs a second link. So the small step on a cluster must read `cores_used_by_lab`, which the report now has, before a large run is sized. What the sample surely saves is the read times, of which a quarter are left.
 
+## A hub that sleeps
+
+On rented machines the router and the courier spun on two of every eight cores while daemons waited for the rest, and the hosts kept 17% of the time even while the venue was idle. Three hubs were built, and each ran once on a quiet machine, as four hubs of 8 cores on loopback. The venues of 64 began their 8 s of orders before they were ready, so only their costs count.
+
+| | Two threads spin | One spins, and does both jobs (02eb6fae) | **Both sleep** (`--relaxed`) |
+|---|---|---|---|
+| 64 daemons at 2,000 orders/s, 200,000 packets/s: the lab's cores | 8.7 | 5.3 | 4.3 |
+| Threads that waited for a core | 21 | 29 | 10 |
+| The hub's lateness, p50 / p99 | 86 us / 2.5 ms | 309 us / 11.5 ms | 177 us / 4.6 ms |
+| Hand-over, p50 / p99 | 610 us / 12.5 ms | 1.1 / 28 ms | 212 us / 6.0 ms |
+| 20 daemons at 20,000 orders/s, 350,000 packets/s: the lab's cores | 9.7 | 7.1 | 6.6 |
+| Head start, p50 / p99 | 466 us / 7.1 ms | 189 us / 3.2 ms | 427 us / 4.1 ms |
+| The hub's lateness, p50 / p99 | 92 us / 3.0 ms | 274 us / 9.6 ms | 594 us / 212 ms |
+
+The sleeping hub won, though the one spinning thread had the best head start at the full rate. Its 212 ms are a lone courier's bunches, which wait for the timed frames, so that rate needs `--couriers 2`. That was not timed. Three things make sleeping good enough, and none was timed by itself:
+
+- The daemons run at a niceness of 15, so that the hub gets a core when it wakes.
+- The router naps for 200 us after its work, where each packet used to wake it. Delays count from the kernel's stamp, so only a trip shorter than that is late.
+- Answers to an untimed host's probes go in its bunches, since they are stamped too.
+
+**What stands in the way.** At the full rate the sleeping hub takes 11 us a packet: 3.0 in the router and 8.1 in the courier. Of those, 6.7 are the kernel's, for the send, the host's IP and UDP, and the wake-up, so the hub is within twice its floor. With traders and taps the lab takes 19 us for each packet, as before: in so small a venue much of that is the publishing of 20,000 orders a second, which a large one spreads over all its machines. The router is still one thread, and carries about 330,000 packets a second by those figures.
+
+A colluder's process also repeated the signers' review of every site before its daemon started, which took 12 core-seconds among 4,000. Among 1,000 those processes took 14 cores for the first 50 s. It now forms only the coalition. That may be why all honest nodes had heard 97% of their peers at the same moment, 12.5 s in. But the lab asks that in rounds, each of which waits for the slowest machine.
+
 ## The question that only more machines can answer
 
 One machine shows that a member can carry the flow of 4,000 played peers, and that real clerks can agree among played publishers. It cannot show **whether the repair, the following of blocks and the polling of thousands of real daemons stay stable when they all react to one fault at once**. Played peers never ask for repair, never switch feeds and never fall behind. The simulator has all of that, but no shared kernel, disk or scheduler, and it was kinder than every real run so far.
