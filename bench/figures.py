@@ -3,9 +3,10 @@
 
     bench/figures.py list                               every job and its command
     bench/figures.py run 'gain-*' --jobs 9              simulations may run side by side
-    bench/figures.py run 'node-*' --build old=../old --build new=.     two checkouts, in turn
+    bench/figures.py run 'node-*' --build old=../old:4 --build new=.   two checkouts, in turn
     bench/figures.py show                               what was measured, as tables
     bench/figures.py show --results bench/measured      the runs behind the page
+    bench/plots.py COMMIT                               draws the page's plots from those
 
 Real daemons need an idle machine of 32 cores. Build each checkout first:
 
@@ -30,7 +31,7 @@ from measured.table import Table
 
 ROOT = Path(__file__).resolve().parent.parent
 JOBS = {job: table for table in TABLES for job in table.jobs}
-SEEDS = [7411, 7412, 7413]
+SEEDS = [9511, 9512, 9513]
 
 
 class Outcome(NamedTuple):
@@ -48,6 +49,7 @@ def stolen_core_s() -> float:
 class Run:
     commit: str
     checkout: Path
+    wire: str
     job: str
     seed: int
     results: Path
@@ -65,6 +67,7 @@ class Run:
         self.out.mkdir(parents=True)
         path = f"{self.checkout}/target/release:{os.environ['PATH']}:/usr/sbin"
         given = {"PATH": path, "out": str(self.out), "seed": str(self.seed)}
+        given |= {"rig": str(ROOT), "wire": self.wire}
         began, stolen = time.monotonic(), stolen_core_s()
         with (self.out / "log").open("w") as log:
             status = subprocess.call(
@@ -99,8 +102,9 @@ def parse() -> argparse.Namespace:
     parser.add_argument(
         "--build",
         action="append",
-        metavar="COMMIT=DIR",
-        help="a built checkout, and its name in the results; by default this one",
+        metavar="COMMIT=DIR[:WIRE]",
+        help="a built checkout, its name in the results, and its wire if that is an earlier one;\n"
+        "by default this checkout",
     )
     parser.add_argument(
         "--results", type=Path, default=ROOT / "out/figures", metavar="DIR"
@@ -125,12 +129,14 @@ def this_build() -> str:
 
 def measure(options: argparse.Namespace) -> bool:
     """Says whether every run succeeded."""
-    builds = [build.partition("=") for build in options.build or [this_build()]]
+    named = [build.partition("=") for build in options.build or [this_build()]]
+    builds = [(commit, *place.partition(":")) for commit, _, place in named]
+    results = options.results.resolve()
     runs = [
-        Run(commit, Path(checkout).resolve(), job, seed, options.results.resolve())
+        Run(commit, Path(checkout).resolve(), wire, job, seed, results)
         for seed in options.seeds
         for job in select(options.names)
-        for commit, _, checkout in builds
+        for commit, checkout, _, wire in builds
     ]
     pool = ThreadPoolExecutor(options.jobs)
     futures = {pool.submit(run.execute): run for run in runs}
