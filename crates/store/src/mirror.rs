@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
+use std::ops::RangeBounds;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 
@@ -16,10 +17,12 @@ use crate::shared::Shared;
 /// The file is written afresh once it has a segment's worth of confirmed records, within these bounds.
 const SPENT_BYTES: [u64; 2] = [256 << 10, 16 << 20];
 
-/// What the last process left in the file.
-#[derive(Default)]
+/// What the last process left in the file. A start seldom needs any of its megabytes, so they stay in one allocation.
 pub struct Mirrored {
-    pub entries: BTreeMap<u64, LogEntry>,
+    bytes: Vec<u8>,
+    salt: Salt,
+    /// By position, where each sound frame begins.
+    offsets: BTreeMap<u64, usize>,
     /// It has every accepted order that is not confirmed. A log of release 0.4.0 or earlier has no such file.
     pub is_whole: bool,
 }
@@ -27,11 +30,20 @@ pub struct Mirrored {
 impl Mirrored {
     pub fn read(path: &Path, salt: Salt) -> Self {
         let read = File::open(path).and_then(|file| Ok(read_around_errors(&file, file.metadata()?.len())));
-        let Ok((bytes, failure)) = read else { return Self::default() };
-        let entries = LogEntry::salvage(salt, &bytes);
-        let count_set = |bytes: &[u8]| bytes.iter().filter(|&&byte| byte != 0).count();
-        let is_whole = failure.is_none() && count_set(&encode(salt, &entries)) == count_set(&bytes);
-        Self { entries: entries.into_iter().map(|entry| (entry.position, entry)).collect(), is_whole }
+        let (bytes, failure) = read.unwrap_or_else(|error| (Vec::new(), Some(error)));
+        let is_blank = |bytes: &[u8]| bytes.iter().all(|&byte| byte == 0);
+        let (mut offsets, mut is_whole, mut end) = (BTreeMap::new(), failure.is_none(), 0);
+        for (offset, entry) in LogEntry::salvage_with_offsets(salt, &bytes) {
+            is_whole &= is_blank(&bytes[end..offset - size_of::<u64>()]);
+            end = offset + LogEntry::claimed_bytes(&bytes[offset..]).expect("the frame is sound");
+            offsets.insert(entry.position, offset);
+        }
+        Self { is_whole: is_whole && is_blank(&bytes[end..]), bytes, salt, offsets }
+    }
+
+    pub fn entries(&self, positions: impl RangeBounds<u64>) -> impl DoubleEndedIterator<Item = LogEntry> {
+        let decode = |(&position, &offset)| LogEntry::decode(self.salt, position, &mut &self.bytes[offset..]);
+        self.offsets.range(positions).filter_map(decode)
     }
 }
 

@@ -137,11 +137,7 @@ pub fn recover(directory: &Directory, me: NodeId, patience: Patience) -> io::Res
     };
     let mut state = checkpoint.unwrap_or_else(|| {
         let sound = directory.checkpoint_copies().flat_map(|copy| LogEntry::salvage(directory.salt, &copy));
-        Checkpoint::salvage(
-            sound.chain(mirrored.entries.values().cloned()),
-            first_start,
-            Index::new(me, confirmed),
-        )
+        Checkpoint::salvage(sound.chain(mirrored.entries(..)), first_start, Index::new(me, confirmed))
     });
     if segments.is_empty() || file_end < state.position {
         segments.push(directory.closed_segment(state.position));
@@ -152,7 +148,7 @@ pub fn recover(directory: &Directory, me: NodeId, patience: Patience) -> io::Res
 
     let last = &segments[segments.len() - 1];
     let torn_from = file_end.saturating_sub(LAST_COMMIT_BYTES).max(last.start).max(state.position);
-    let end = mirrored.entries.values().next_back().map_or(0, LogEntry::after).max(file_end);
+    let end = mirrored.entries(..).next_back().map_or(0, |last| last.after()).max(file_end);
     let (mut damaged, mut uncut_to) = (Vec::<Range<u64>>::new(), 0);
     while let Err(Skip { mut to, fault }) = advance(&mut state, &segments, end) {
         let from = state.position;
@@ -165,9 +161,9 @@ pub fn recover(directory: &Directory, me: NodeId, patience: Patience) -> io::Res
             Fault::Failed(_) => uncut_to = to,
             Fault::Damaged => {}
         }
-        for (_, entry) in mirrored.entries.range(from..to) {
+        for entry in mirrored.entries(from..to) {
             (to, uncut_to) = (to.max(entry.after()), uncut_to.max(entry.after()));
-            state.index.apply(entry.clone());
+            state.index.apply(entry);
         }
         let start = damaged.pop_if(|last| last.end == from).map_or(from, |last| last.start);
         damaged.push(start..to);

@@ -1,5 +1,7 @@
 //! The ids of the orders from before this start. There may be millions, and the node takes no order until it has them
-//! all, so each costs one write to a table, and 16 bytes.
+//! all, so each costs one write to a table, and 10 or 16 bytes.
+
+use std::collections::BTreeMap;
 
 use evencast_types::{Instant, OrderId, Sequence};
 
@@ -8,6 +10,9 @@ use crate::session::seal::first_word;
 /// Eight ids share one after 200 s at the promised rate. The table never grows, since that would stall the node.
 const BUCKETS: usize = 1 << 19;
 const CHUNK_IDS: usize = 4096;
+/// Ids beyond these bounds are indexed, so that no search takes long and odd ids take no more room.
+const MOST_FAMILIES: usize = 4096;
+const MOST_CHUNKS_IN_FAMILY: usize = 32;
 
 /// What is known of the order that had an id.
 #[derive(Clone, Copy)]
@@ -19,12 +24,47 @@ pub(super) struct Known {
     pub is_writers: bool,
 }
 
-struct Slot {
-    /// With its bucket, that is 83 bits of the id's hash.
-    key: u64,
-    sum: u32,
-    /// The bucket's slot before this one. Slots count from 1.
-    before: u32,
+#[derive(Default)]
+pub(super) struct EarlierIds {
+    families: Families,
+    indexed: Indexed,
+}
+
+impl EarlierIds {
+    pub fn insert(&mut self, id: OrderId, order: &[u8], sequence: Sequence, old_at: Instant) {
+        let sum = checksum(order);
+        match self.families.insert(id, sum) {
+            true => self.families.runs.push(sequence, old_at),
+            false => {
+                self.indexed.insert(id, sum);
+                self.indexed.runs.push(sequence, old_at);
+            }
+        }
+    }
+
+    /// A log can hold an id twice, and the later use then counts.
+    pub fn find(&self, id: OrderId, order: &[u8]) -> Option<Known> {
+        self.families
+            .find(id, order)
+            .into_iter()
+            .chain(self.indexed.find(id, order))
+            .max_by_key(|it| it.sequence)
+    }
+
+    /// Forgets them all. Each call frees only a little of their memory, so that none takes long.
+    pub fn forget(&mut self) {
+        let Self { families, indexed } = self;
+        (families.chunks_by_family, families.runs, indexed.lasts, indexed.runs) = Default::default();
+        families.chunks.pop();
+        indexed.chunks.pop();
+    }
+}
+
+/// The number and the age of each slot of a table.
+#[derive(Default)]
+struct Runs {
+    all: Vec<Run>,
+    slots: u32,
 }
 
 /// Orders of one age whose numbers follow one another, as a batch's do.
@@ -34,57 +74,17 @@ struct Run {
     old_at: Instant,
 }
 
-#[derive(Default)]
-pub(super) struct EarlierIds {
-    /// The last slot of each bucket.
-    lasts: Vec<u32>,
-    chunks: Vec<Vec<Slot>>,
-    runs: Vec<Run>,
-    count: u32,
-}
-
-impl EarlierIds {
-    pub fn insert(&mut self, id: OrderId, order: &[u8], sequence: Sequence, old_at: Instant) {
-        if self.lasts.is_empty() {
-            *self = Self { lasts: vec![0; BUCKETS], ..Self::default() };
+impl Runs {
+    fn push(&mut self, sequence: Sequence, old_at: Instant) {
+        if self.all.last().is_none_or(|run| (run.sequence(self.slots), run.old_at) != (sequence, old_at)) {
+            self.all.push(Run { first_slot: self.slots, first: sequence, old_at });
         }
-        if self.chunks.last().is_none_or(|chunk| chunk.len() == CHUNK_IDS) {
-            self.chunks.push(Vec::with_capacity(CHUNK_IDS));
-        }
-        self.count += 1;
-        let (bucket, key) = hash(id);
-        let before = std::mem::replace(&mut self.lasts[bucket], self.count);
-        self.chunks.last_mut().expect("there is one").push(Slot { key, sum: checksum(order), before });
-        if self.runs.last().is_none_or(|run| (run.sequence(self.count), run.old_at) != (sequence, old_at)) {
-            self.runs.push(Run { first_slot: self.count, first: sequence, old_at });
-        }
+        self.slots += 1;
     }
 
-    /// A log can hold an id twice, and the later use then counts.
-    pub fn find(&self, id: OrderId, order: &[u8]) -> Option<Known> {
-        let (bucket, key) = (!self.lasts.is_empty()).then(|| hash(id))?;
-        let mut number = self.lasts[bucket];
-        loop {
-            let index = number.checked_sub(1)? as usize;
-            let slot = &self.chunks[index / CHUNK_IDS][index % CHUNK_IDS];
-            if slot.key == key {
-                let run = &self.runs[self.runs.partition_point(|run| run.first_slot <= number) - 1];
-                let is_same_order = slot.sum == checksum(order);
-                return Some(Known {
-                    sequence: run.sequence(number),
-                    old_at: run.old_at,
-                    is_same_order,
-                    is_writers: false,
-                });
-            }
-            number = slot.before;
-        }
-    }
-
-    /// Forgets them all. Each call frees only a little of their memory, so that none takes long.
-    pub fn forget(&mut self) {
-        (self.lasts, self.runs) = Default::default();
-        self.chunks.pop();
+    fn known(&self, slot: u32, is_same_order: bool) -> Known {
+        let run = &self.all[self.all.partition_point(|run| run.first_slot <= slot) - 1];
+        Known { sequence: run.sequence(slot), old_at: run.old_at, is_same_order, is_writers: false }
     }
 }
 
@@ -92,6 +92,103 @@ impl Run {
     fn sequence(&self, slot: u32) -> Sequence {
         self.first + u64::from(slot - self.first_slot)
     }
+}
+
+/// A **family** of ids has the same low half, as those do that the libraries make in one second. They need no index: a new
+/// order is of a later family, and a retry searches the few chunks that hold its own.
+#[derive(Default)]
+struct Families {
+    chunks_by_family: BTreeMap<u64, Vec<u32>>,
+    /// Seven bytes of each id's hash, and three of its order's.
+    chunks: Vec<Vec<[u8; 10]>>,
+    runs: Runs,
+    last_family: u64,
+}
+
+impl Families {
+    /// False if the id belongs in the index. A family is founded by two ids in a row.
+    fn insert(&mut self, id: OrderId, sum: u32) -> bool {
+        let (family, chunk) = (id.0 as u64, self.runs.slots / CHUNK_IDS as u32);
+        let follows_kin = std::mem::replace(&mut self.last_family, family) == family;
+        if follows_kin && self.chunks_by_family.len() < MOST_FAMILIES {
+            self.chunks_by_family.entry(family).or_default();
+        }
+        let Some(own) = self.chunks_by_family.get_mut(&family) else { return false };
+        if own.last() != Some(&chunk) {
+            if own.len() == MOST_CHUNKS_IN_FAMILY {
+                return false;
+            }
+            own.push(chunk);
+        }
+        push(&mut self.chunks, self.runs.slots, Self::slot(id, sum));
+        true
+    }
+
+    fn find(&self, id: OrderId, order: &[u8]) -> Option<Known> {
+        let own = self.chunks_by_family.get(&(id.0 as u64))?;
+        let wanted = Self::slot(id, checksum(order));
+        own.iter().rev().find_map(|&number| {
+            let chunk = &self.chunks[number as usize];
+            let place = chunk.iter().rposition(|slot| slot[..7] == wanted[..7])?;
+            Some(self.runs.known(number * CHUNK_IDS as u32 + place as u32, chunk[place] == wanted))
+        })
+    }
+
+    fn slot(id: OrderId, sum: u32) -> [u8; 10] {
+        let mut slot = [0; 10];
+        slot[..7].copy_from_slice(&hash(id).1.to_le_bytes()[..7]);
+        slot[7..].copy_from_slice(&sum.to_le_bytes()[..3]);
+        slot
+    }
+}
+
+struct Slot {
+    /// With its bucket, that is 83 bits of the id's hash.
+    key: u64,
+    sum: u32,
+    /// One more than the bucket's slot before this one.
+    before: u32,
+}
+
+#[derive(Default)]
+struct Indexed {
+    /// One more than the last slot of each bucket.
+    lasts: Vec<u32>,
+    chunks: Vec<Vec<Slot>>,
+    runs: Runs,
+}
+
+impl Indexed {
+    fn insert(&mut self, id: OrderId, sum: u32) {
+        if self.lasts.is_empty() {
+            self.lasts = vec![0; BUCKETS];
+        }
+        let (bucket, key) = hash(id);
+        let before = std::mem::replace(&mut self.lasts[bucket], self.runs.slots + 1);
+        push(&mut self.chunks, self.runs.slots, Slot { key, sum, before });
+    }
+
+    fn find(&self, id: OrderId, order: &[u8]) -> Option<Known> {
+        let (bucket, key) = (!self.lasts.is_empty()).then(|| hash(id))?;
+        let mut after = self.lasts[bucket];
+        loop {
+            let number = after.checked_sub(1)?;
+            let slot = &self.chunks[number as usize / CHUNK_IDS][number as usize % CHUNK_IDS];
+            if slot.key == key {
+                return Some(self.runs.known(number, slot.sum == checksum(order)));
+            }
+            after = slot.before;
+        }
+    }
+}
+
+/// Adds the slot with this `number`. Chunks beyond it are what `forget` has yet to free.
+fn push<T>(chunks: &mut Vec<Vec<T>>, number: u32, slot: T) {
+    if (number as usize).is_multiple_of(CHUNK_IDS) {
+        chunks.truncate(number as usize / CHUNK_IDS);
+        chunks.push(Vec::with_capacity(CHUNK_IDS));
+    }
+    chunks.last_mut().expect("there is one").push(slot);
 }
 
 /// The id's bucket and key.
@@ -103,4 +200,48 @@ fn hash(id: OrderId) -> (usize, u64) {
 
 fn checksum(order: &[u8]) -> u32 {
     first_word(&blake3::hash(order)) as u32
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashMap;
+
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    /// Libraries with right, slow and stopped clocks, among traders' own ids and a few that come again.
+    #[test]
+    fn every_kind_of_id_gets_its_last_number_and_no_other_id_gets_one() {
+        let rng = &mut rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        let (mut ids, mut last_uses, mut used) = (EarlierIds::default(), HashMap::new(), Vec::new());
+        for number in 0..200_000_u64 {
+            let in_second = |high: u64, second: u64| u128::from(high) << 64 | u128::from(second << 32 | 7);
+            let id = match rng.random_range(0..20) {
+                0 => rng.random(),
+                1 if number > 0 => used[rng.random_range(0..used.len())],
+                2..6 => in_second(rng.random(), 0),
+                6..9 => in_second(number, number / 9000),
+                _ => in_second(rng.random(), 100 + number / 9000),
+            };
+            ids.insert(
+                OrderId(id),
+                &number.to_le_bytes(),
+                Sequence(number),
+                Instant::from_nanos(number / 999),
+            );
+            last_uses.insert(id, number);
+            used.push(id);
+        }
+        assert!(ids.families.runs.slots > 150_000);
+        assert_eq!(ids.families.chunks_by_family[&7].len(), MOST_CHUNKS_IN_FAMILY);
+        for id in used.into_iter().step_by(97) {
+            let (number, find) =
+                (last_uses[&id], |id, order: u64| ids.find(OrderId(id), &order.to_le_bytes()));
+            let known = find(id, number).unwrap();
+            assert_eq!((known.sequence, known.old_at), (Sequence(number), Instant::from_nanos(number / 999)));
+            assert!(known.is_same_order && !find(id, number + 1).unwrap().is_same_order);
+            assert!(find(id ^ 1 << 127, number).is_none());
+        }
+    }
 }
