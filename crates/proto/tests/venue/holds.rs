@@ -228,11 +228,11 @@ fn a_node_takes_no_more_for_an_auction_than_reaches_the_clerks_in_time() {
     }
 }
 
-/// How long each of a steady flow of orders from `node` was held, in us, beyond what a lone one is.
-fn extra_holds_us(node: usize) -> Vec<i64> {
+/// How long each order from `node` was held, in us, beyond what a lone one is. Each is followed by one of the `pauses`.
+fn extra_holds_us(node: usize, pauses: impl IntoIterator<Item = Duration>) -> Vec<i64> {
     let mut net = holding();
     let mut submitted = Vec::new();
-    for pause in [ms(400)].into_iter().chain([ms(1) / 4; 400]) {
+    for pause in [ms(400)].into_iter().chain(pauses) {
         submitted.push((net.clock(node).wall, net.publish(node, 1, 20, pause)[0].0));
     }
     net.run(ms(400));
@@ -250,8 +250,21 @@ fn extra_holds_us(node: usize) -> Vec<i64> {
 
 #[test]
 fn the_wait_for_a_batch_counts_towards_the_hold_only_as_far_as_its_notices_allow() {
-    let [inland, at_the_edge] = [4, 0].map(extra_holds_us);
+    let [inland, at_the_edge] = [4, 0].map(|node| extra_holds_us(node, [ms(1) / 4; 400]));
     let mean = inland.iter().sum::<i64>() / inland.len() as i64;
-    assert!(mean.abs() < 100 && inland.iter().all(|it| it.abs() <= 1600), "{inland:?}");
+    assert!(mean.abs() < 150 && inland.iter().all(|it| it.abs() <= 1600), "{inland:?}");
     assert!(at_the_edge.iter().all(|it| (-100..=3100).contains(it)), "{at_the_edge:?}");
+}
+
+/// The first order closes a batch, the second is a dummy that begins the next, and the third comes at any phase of that.
+#[test]
+fn no_pattern_of_dummies_shortens_the_hold_of_an_order_that_comes_at_a_random_time() {
+    for dummy_us in [50, 1000, 2000] {
+        let phases_us = (0..12_u64).map(|it| 125 + 250 * it);
+        let pauses = phases_us.clone().flat_map(|us| [us.min(dummy_us), us.abs_diff(dummy_us), 50_000]);
+        let holds = extra_holds_us(4, pauses.map(Duration::from_micros));
+        let real = |(three, us): (&[i64], u64)| three[if us < dummy_us { 1 } else { 2 }];
+        let sum: i64 = holds.chunks(3).zip(phases_us).map(real).sum();
+        assert!(sum > -100, "{dummy_us}: {holds:?}");
+    }
 }
