@@ -2,6 +2,7 @@
 
 use std::hash::BuildHasher;
 use std::sync::RwLock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use evencast_client::{Event, Message};
 use evencast_proto::batch::Batch;
@@ -21,15 +22,23 @@ struct Slot {
 }
 
 /// No thread waits for a slot: one that finds it busy encodes the batch itself.
-pub struct Encoded([[RwLock<Slot>; 3]; SLOTS]);
+pub struct Encoded {
+    slots: [[RwLock<Slot>; 3]; SLOTS],
+    /// A lone subscriber has nobody to share with.
+    is_lone: AtomicBool,
+}
 
 impl Default for Encoded {
     fn default() -> Self {
-        Self(std::array::from_fn(|_| Default::default()))
+        Self { slots: std::array::from_fn(|_| Default::default()), is_lone: false.into() }
     }
 }
 
 impl Encoded {
+    pub fn set_subscribers(&self, count: usize) {
+        self.is_lone.store(count == 1, Relaxed);
+    }
+
     /// Sends every order of the batch.
     pub fn send(
         &self,
@@ -39,8 +48,15 @@ impl Encoded {
         arrival: Arrival,
         complete: impl Fn(Event) -> Event,
     ) {
+        let encode = |wire: &mut Wire| {
+            feed::orders(&batch, arrived, arrival)
+                .for_each(|order| wire.send(&Message::Event(complete(Event::Order(order)))));
+        };
+        if self.is_lone.load(Relaxed) {
+            return encode(wire);
+        }
         let place = FxBuildHasher.hash_one((batch.header().publisher, batch.header().first));
-        let slot = &self.0[place as usize % SLOTS]
+        let slot = &self.slots[place as usize % SLOTS]
             [if wire.is_websocket() { 2 } else { usize::from(wire.takes_hashes) }];
         // Two batches can have one header. They cannot have one address while the slot holds the first.
         let is_source = |source: &(Batch, WallTime, Arrival)| {
@@ -53,8 +69,7 @@ impl Encoded {
             return wire.buffers.output.extend_from_slice(&slot.frames);
         }
         let start = wire.buffers.output.len();
-        feed::orders(&batch, arrived, arrival)
-            .for_each(|order| wire.send(&Message::Event(complete(Event::Order(order)))));
+        encode(wire);
         if let Ok(mut slot) = slot.try_write() {
             wire.buffers.output[start..].clone_into(&mut slot.frames);
             slot.source = Some((batch, arrived, arrival));

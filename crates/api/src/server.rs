@@ -314,6 +314,7 @@ impl Server {
         if has_changed {
             let is_subscribed = |connection: &&Arc<Mutex<Connection>>| lock(connection).is_subscribed();
             let list: Vec<_> = self.connections.values().filter(is_subscribed).cloned().collect();
+            self.context.encoded.set_subscribers(list.len());
             shared.subscribers.store(Arc::new(list));
         }
         has_changed

@@ -45,7 +45,8 @@ struct Bench {
 
 impl Bench {
     fn has_work(&self) -> bool {
-        !self.waiting.is_empty() || self.port.as_ref().is_some_and(|it| it.wants_a_reader())
+        !self.is_closed.load(Ordering::Relaxed)
+            && (!self.waiting.is_empty() || self.port.as_ref().is_some_and(|it| it.wants_a_reader()))
     }
 
     fn await_check(&self, signature: &Unchecked) {
@@ -238,6 +239,23 @@ mod tests {
         let taken = signature(1, 2);
         Helpers::new(1, None).bench.await_check(&taken);
         assert_eq!(taken.holds(), None);
+    }
+
+    #[test]
+    fn helpers_end_though_they_are_still_invited_to_read() {
+        let port = Arc::new(crate::port::tests::on_loopback().0);
+        let mut helpers = Helpers::new(2, Some(Arc::clone(&port)));
+        port.set_inviting(true);
+        while port.helped_at() == Instant::ZERO {
+            helpers.wake_a_reader();
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        let (tell, told) = std::sync::mpsc::channel();
+        std::thread::spawn(move || {
+            drop(helpers);
+            tell.send(())
+        });
+        assert!(told.recv_timeout(Duration::from_secs(20)).is_ok());
     }
 
     #[test]

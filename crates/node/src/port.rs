@@ -170,7 +170,7 @@ impl Port {
 }
 
 #[cfg(test)]
-mod tests {
+pub mod tests {
     use std::time::Duration;
 
     use evencast_sys::host::UdpSocket;
@@ -178,13 +178,18 @@ mod tests {
     use super::*;
     use crate::sender::Wire;
 
+    pub fn on_loopback() -> (Port, std::net::SocketAddrV4) {
+        let socket = UdpSocket::bind("127.0.0.1:0".parse().unwrap()).unwrap();
+        let (address, (twins, raw, links, queues)) = (socket.local_address().unwrap(), Default::default());
+        let shared = Shared::new(Arc::new(Wire { socket, twins, raw, links, queues })).unwrap();
+        (Port::new(Arc::new(shared), &Keyring::default()), address)
+    }
+
     #[test]
     fn datagrams_come_once_and_in_order_whoever_reads_them() {
         const COUNT: u32 = 5000;
-        let [socket, sender] = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0".parse().unwrap()).unwrap());
-        let (address, (twins, raw, links, queues)) = (socket.local_address().unwrap(), Default::default());
-        let shared = Shared::new(Arc::new(Wire { socket, twins, raw, links, queues })).unwrap();
-        let (port, is_over) = (Port::new(Arc::new(shared), &Keyring::default()), AtomicBool::new(false));
+        let ((port, address), is_over) = (on_loopback(), AtomicBool::new(false));
+        let sender = UdpSocket::bind("127.0.0.1:0".parse().unwrap()).unwrap();
         let (mut parcel, mut got, give_up) =
             (Parcel::default(), Vec::new(), clock::mono() + Duration::from_secs(60));
         let helped = std::thread::scope(|scope| {
