@@ -6,6 +6,7 @@ use evencast_tape::{Doubt, Entry, Report, Row, RowName, Short, decode, encode};
 use evencast_types::Sequence;
 use serde::{Deserialize, Serialize};
 
+use crate::clerk::Condition;
 use crate::engine::{Channel, SignedVote};
 
 /// One committee's time in office. Each has an engine of its own.
@@ -48,6 +49,8 @@ pub enum Message {
     Doubt(u32, Doubt),
     /// The answer to that.
     Rows(u32, Vec<(usize, Entry)>),
+    /// It goes with each hello.
+    Condition(Condition),
 }
 
 impl Message {

@@ -6,7 +6,7 @@ use evencast_types::NodeId;
 
 use crate::bundle::count;
 use crate::proposal::{FULL_ROWS, MOST_BLOCKS};
-use crate::slot::{STUCK, Slot};
+use crate::slot::{HEARTBEAT, STUCK, Slot};
 use crate::{Bench, Bundle, Report, Row, Sighting};
 
 /// What is kept of one other clerk's reports. The earliest stay, and the rest are asked for again.
@@ -39,6 +39,12 @@ impl Series {
 
     pub fn from(&self, slot: Slot) -> impl Iterator<Item = &Report> {
         self.reports.range(slot..).map(|it| it.1)
+    }
+
+    /// The last late rows that it has named in the heartbeat before `slot`.
+    pub fn late_before(&self, slot: Slot) -> &[Row] {
+        let earlier = self.reports.range(slot.saturating_sub(HEARTBEAT)..slot).rev();
+        earlier.map(|it| &it.1.sighting.late[..]).find(|it| !it.is_empty()).unwrap_or_default()
     }
 
     pub fn forget_before(&mut self, slot: Slot) {
@@ -94,8 +100,18 @@ impl Tray {
         self.0.get(&clerk).and_then(|it| it.reports.get(&report.sighting.slot)) == Some(report)
     }
 
+    pub fn of(&self, clerk: NodeId) -> Option<&Series> {
+        self.0.get(&clerk)
+    }
+
     pub fn covers(&self, clerk: NodeId, slot: Slot) -> bool {
         self.0.get(&clerk).is_some_and(|it| it.covering(slot).is_some())
+    }
+
+    /// Whether a quorum have reported on `slot` or a later one.
+    pub fn has_quorum_for(&self, bench: &Bench, own: &Series, slot: Slot) -> bool {
+        let all = bench.ids().filter_map(|id| self.0.get(&id)).chain([own]);
+        all.filter(|it| it.from(slot).next().is_some()).count() >= bench.quorum()
     }
 
     /// The fewest further reports that could make one more row of `slot` on time, if any is short of a third. A row that
@@ -185,5 +201,5 @@ fn choose(bench: &Bench, mut reports: Vec<(usize, &Report)>, is_pressed: bool) -
         reports.pop();
     }
     reports.sort_by_key(|it| it.0);
-    Some(Bundle::of(&reports))
+    Some(Bundle::of(&reports).without_spare_reports(bench))
 }

@@ -23,6 +23,11 @@ const WARM_UP_MS: u64 = 4000;
 /// By then nearly every chain has had its opening. Charges and the figures of a leader begin there.
 const SETTLED_MS: u64 = 2000;
 const OUTAGE_MS: u64 = 5000;
+const CUT_MS: u64 = 10_000;
+/// A member takes orders for so long after it has been cut off.
+const UNAWARE_MS: u64 = 3000;
+/// About what a real clerk takes on a crowded host, unless its own time is charged.
+const CHECK_US: u64 = 80;
 const BURST_MS: u64 = 2000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -40,6 +45,8 @@ pub enum Scenario {
     QuorumReturns,
     /// Every clerk loses power for 5 s
     PowerCut,
+    /// A quarter of the clerks and a tenth of the members are cut off for 10 s, and their nodes catch up slowly
+    CutOff,
     /// Five times the rate for 2 s, a third of the way in
     Burst,
     /// A cheat beside every clerk skips its hold, and races an honest member once for each of `--seconds`
@@ -76,6 +83,10 @@ pub struct Options {
     /// Hold each clerk up for this many times its real processor time. 2 is half a core. Runs then do not repeat
     #[arg(long, value_name = "TIMES", default_value_t = 0.0, requires = "real_signatures", value_parser = times)]
     pub charge: f64,
+    /// So many clerks take three times as long over their work, and are stopped for 30% of the time, for up to 5 s at
+    /// once. Many copies come late to them, and from the same share of the members
+    #[arg(long, value_name = "CLERKS", default_value_t = 0)]
+    pub slow: u16,
     /// What each clerk's link has left for its notes, each way [default: no limit]
     #[arg(long, value_name = "MBIT_S", value_parser = clap::value_parser!(u32).range(1..))]
     pub link_mbit_s: Option<u32>,
@@ -116,6 +127,7 @@ pub struct Figures {
     pub leader: Load,
     /// How far the tape was behind when the orders ended.
     pub lag: Duration,
+    pub worst_lag: Duration,
     /// How fast the tape advanced, as a share of real time.
     pub pace: f64,
     pub largest_log: usize,
@@ -206,9 +218,19 @@ pub fn run(options: &Options) -> Figures {
     let settled = SETTLED_MS.min(ms - 1000);
     let (before, epoch) = (usage(&venue), venue.hosts[shuffled[clerks - 1]].ledger.tip().epoch);
     let (mut largest_log, mut returned, mut recovery_ms, mut down) = (0, None, None, Vec::new());
+    let mut worst_lag = Duration::ZERO;
     for elapsed in (0..ms).step_by(10) {
         if elapsed == settled {
             (venue.charge, venue.link_mbit_s) = (options.charge, options.link_mbit_s);
+            if options.slow > 0 && options.charge == 0.0 {
+                venue.check_us = CHECK_US;
+            }
+            for &at in shuffled[..clerks - 1].choose_multiple(&mut rng, options.slow.into()) {
+                (venue.hosts[at].slowness, venue.hosts[at].stalled_share) = (3, 0.3);
+                venue.stragglers.insert(venue.hosts[at].id);
+            }
+            let others = members.iter().rev().filter(|it| it.index() >= clerks);
+            venue.stragglers.extend(others.take(members.len() * usize::from(options.slow) / clerks));
             (first_lag, last_loads) = (least_lag(&venue), loads(&venue));
         }
         if elapsed == ms / 30 * 10 {
@@ -228,6 +250,34 @@ pub fn run(options: &Options) -> Figures {
             down.iter().for_each(|&at| venue.start(at));
             returned = Some(venue.now).filter(|_| options.scenario != Scenario::LeaderDies);
         }
+        if options.scenario == Scenario::CutOff {
+            let (cut_clerks, (cut, rest)) = (&shuffled[..clerks / 4], members.split_at(members.len() / 10));
+            match elapsed.checked_sub(SETTLED_MS) {
+                Some(0) => {
+                    cut_clerks.iter().for_each(|&at| venue.hosts[at].side = 1);
+                    venue.cut_off = cut.to_vec();
+                }
+                Some(UNAWARE_MS) => venue.set_publishers(rest.iter().map(|&id| (id, shares[id.index()]))),
+                Some(CUT_MS) => {
+                    // Those that were cut off gain a second in each. They have little time left to serve the rest.
+                    let batches = |ids: &[NodeId]| {
+                        ids.iter().map(|id| venue.publishers[id.index()].chain.len() as f64).sum::<f64>()
+                    };
+                    let theirs = batches(cut) * 1e3 / (SETTLED_MS + UNAWARE_MS) as f64;
+                    let all = theirs + batches(rest) * 1e3 / elapsed as f64;
+                    for host in &mut venue.hosts {
+                        let rate =
+                            if host.side == 1 { 2.0 * all } else { theirs * rng.random_range(1.5..3.0) };
+                        (host.side, host.repairs_per_s) = (0, Some(rate as usize + 10));
+                    }
+                    venue.cut_off.clear();
+                    venue.set_publishers(members.iter().map(|&id| (id, shares[id.index()])));
+                    returned = Some(venue.now);
+                }
+                _ => {}
+            }
+        }
+        worst_lag = worst_lag.max(least_lag(&venue));
         let burst = ms / 30 * 10..ms / 30 * 10 + BURST_MS;
         if options.scenario == Scenario::Burst && elapsed == burst.end {
             returned = Some(venue.now);
@@ -279,6 +329,7 @@ pub fn run(options: &Options) -> Figures {
         clerk: [bytes, notes, syncs, written],
         leader: Load { bytes_sent, notes_sent, bytes_received, notes_received, cores },
         lag,
+        worst_lag,
         pace,
         largest_log,
         member_bytes_per_s: member_bytes as f64 / options.seconds as f64,
@@ -402,6 +453,7 @@ impl fmt::Display for Figures {
         }
         let (lag, pace) = (self.lag.as_millis(), 100.0 * self.pace);
         writeln!(f, "the tape advanced  at {pace:.0}% of real time, and ended {lag} ms behind")?;
+        writeln!(f, "at worst           {} ms behind", self.worst_lag.as_millis())?;
         writeln!(f, "honest orders      {}, of which {} late", self.orders, self.late)?;
         writeln!(f, "batches not taped  {}", self.missing_batches)?;
         write!(f, "final at a member  p50 {p50} ms, p99 {p99} ms, at most {most} ms")

@@ -9,6 +9,7 @@ use evencast_tape::{Certified, Ledger};
 use evencast_types::{Instant, NodeId, Now, Roster, WallTime};
 
 use crate::SimDisk;
+use crate::node_log::NodeLog;
 use crate::suite::Switched;
 
 /// The venue's time when a run begins.
@@ -46,6 +47,8 @@ pub enum Event {
     Knocking(NodeId, bytes::Bytes),
     /// That publisher's batch with that place in its chain.
     Batch(NodeId, usize),
+    /// The same, with those before it that the node has missed.
+    Repaired(NodeId, usize),
     Fed(Arc<Certified>),
     /// So many stretches of the node's tape are on its disk.
     Synced(usize),
@@ -55,14 +58,21 @@ pub struct Host {
     pub id: NodeId,
     pub conduct: Conduct,
     pub disk: SimDisk,
+    pub(crate) log: NodeLog,
     /// How far its clock is ahead.
     pub skew_ms: i64,
-    /// Hosts reach each other only on the same side. The publishers are on side 0.
+    /// Hosts reach each other only on the same side. Most publishers are on side 0.
     pub side: u8,
     /// Its node gives its clerk no batches, not even those that it had before a restart.
     pub is_deaf: bool,
     /// Notices and batches wait so long in its node, which tells its clerk how far it has read. Set it only once.
     pub backlog_ms: u64,
+    /// How many missed batches its node fetches in a second, if that takes time. Later ones of a chain wait behind them.
+    pub repairs_per_s: Option<usize>,
+    /// Its work takes so many times as long as the others'.
+    pub slowness: u32,
+    /// The share of the time for which it is stopped, in stalls of 0.1 to 5 s.
+    pub stalled_share: f64,
     /// Its node takes no block, as when it cannot get their batches.
     pub drops_blocks: bool,
     /// The node's tape, and how many of its stretches are synced.
@@ -75,6 +85,7 @@ pub struct Host {
     pub(crate) inbox: BTreeMap<u64, Vec<Event>>,
     pub(crate) due: u64,
     pub(crate) busy_until: u64,
+    pub(crate) stalled_until: u64,
     pub(crate) last_block: u64,
     /// For each publisher, how many of its batches have come, and when the last that is on its way will.
     pub(crate) handed: Vec<(usize, u64)>,
@@ -100,10 +111,14 @@ impl Host {
             id,
             conduct,
             disk: SimDisk::default(),
+            log: NodeLog::default(),
             skew_ms: 0,
             side: 0,
             is_deaf: false,
             backlog_ms: 0,
+            repairs_per_s: None,
+            slowness: 1,
+            stalled_share: 0.0,
             drops_blocks: false,
             tape: Vec::new(),
             synced: 0,
@@ -114,6 +129,7 @@ impl Host {
             inbox: BTreeMap::new(),
             due: 0,
             busy_until: 0,
+            stalled_until: 0,
             last_block: 0,
             has_missed_batches: true,
             incarnation: 0,

@@ -8,6 +8,7 @@ mod disk;
 mod false_clerk;
 mod flow;
 mod host;
+mod node_log;
 mod race;
 mod record;
 mod signers;

@@ -1,6 +1,7 @@
 //! A venue that goes forward a millisecond at a time.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use evencast_proto::{BATCH_EVERY, Suite};
 use evencast_sys::host::clock::thread_cpu_time;
 use evencast_tape::{Certified, Hash, Rejection, slot};
 use evencast_types::{NodeId, Now, Roster, Sequence, TapeRules};
+use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rustc_hash::FxHashMap;
@@ -76,6 +78,10 @@ pub struct Venue {
     pub confidants: Vec<NodeId>,
     /// These date every other batch ten seconds back.
     pub misdaters: Vec<NodeId>,
+    /// Two fifths of the copies that these send or get come 20 ms to 3 s late.
+    pub stragglers: BTreeSet<NodeId>,
+    /// These are on side 1.
+    pub cut_off: Vec<NodeId>,
     pub record: Record,
     stretches: FxHashMap<(usize, Hash), Arc<Certified>>,
 }
@@ -109,6 +115,8 @@ impl Venue {
             withholders: Vec::new(),
             confidants: Vec::new(),
             misdaters: Vec::new(),
+            stragglers: BTreeSet::new(),
+            cut_off: Vec::new(),
             record: Record::default(),
             stretches: FxHashMap::default(),
             plan,
@@ -175,6 +183,7 @@ impl Venue {
             );
         }
         let (me, secret, roster) = (host.id, self.signers.key(host.id), host.roster.clone());
+        let log = host.log.clone();
         let setup = Setup {
             me,
             secret,
@@ -182,6 +191,7 @@ impl Venue {
             ledger: host.ledger.clone(),
             inheritance: Vec::new(),
             spare_bytes: self.spare_bytes,
+            read_log: Box::new(move |positions| log.read(positions)),
             seed: self.rng.random(),
         };
         host.inbox.clear();
@@ -210,6 +220,7 @@ impl Venue {
         self.kill(at);
         let host = &mut self.hosts[at];
         host.disk.cut_power(&mut self.rng);
+        host.log.cut_power(self.now);
         host.cut_tape(host.synced);
     }
 
@@ -264,6 +275,7 @@ impl Venue {
                     }
                     self.repair(at);
                 }
+                self.stall_by_chance(at);
                 self.tell_backlog(at);
                 self.step(at);
             }
@@ -273,6 +285,23 @@ impl Venue {
     pub(crate) fn post(&mut self, at: usize, when: u64, event: Event) {
         if self.hosts[at].is_up() {
             self.hosts[at].inbox.entry(when).or_default().push(event);
+        }
+    }
+
+    /// Its clerk does nothing for so long. The kernel still notes when each datagram comes.
+    pub fn stall(&mut self, at: usize, ms: u64) {
+        let host = &mut self.hosts[at];
+        (host.stalled_until, host.busy_until) = (self.now + ms, host.busy_until.max(self.now + ms));
+    }
+
+    fn stall_by_chance(&mut self, at: usize) {
+        // Their lengths are even on a scale of logarithms.
+        const MEAN_MS: f64 = 1250.0;
+        let host = &self.hosts[at];
+        let chance = host.stalled_share / (1.0 - host.stalled_share) / MEAN_MS;
+        if chance > 0.0 && self.now >= host.stalled_until && self.rng.random_bool(chance) {
+            let ms = 100.0 * 50f64.powf(self.rng.random());
+            self.stall(at, ms as u64);
         }
     }
 
@@ -329,11 +358,12 @@ impl Venue {
         let is_misdated = self.misdaters.contains(&id) && self.publishers[id.index()].chain.len() % 2 == 1;
         let instant = instant - Duration::from_secs(10) * u32::from(is_misdated);
         let (is_confided, is_withheld) = (self.confidants.contains(&id), self.withholders.contains(&id));
+        let side = self.side_of(id);
         let sent = self.publishers[id.index()].sign(self.roster.name(), instant, lands);
         let (seal, hash, index) = (sent.seal, sent.place.hash, self.publishers[id.index()].chain.len() - 1);
         for at in 0..self.hosts.len() {
             let (to, conduct) = (self.hosts[at].id, self.hosts[at].conduct);
-            if self.hosts[at].side != 0 {
+            if self.hosts[at].side != side {
                 self.hosts[at].has_missed_batches = true;
                 continue;
             }
@@ -348,6 +378,9 @@ impl Venue {
             };
             if self.rng.random_bool(self.plan.loss) {
                 body += self.rng.random_range(10..100);
+            }
+            if [id, to].iter().any(|it| self.stragglers.contains(it)) && self.rng.random_bool(0.4) {
+                body += (20.0 * 150f64.powf(self.rng.random())) as u64;
             }
             if (at + id.index()) % 5 < 2 && is_withheld {
                 body += 1000;
@@ -369,6 +402,37 @@ impl Venue {
         hash
     }
 
+    fn side_of(&self, publisher: NodeId) -> u8 {
+        self.cut_off.contains(&publisher).into()
+    }
+
+    /// Begins to fetch the batches that the node has missed, from chains that it draws.
+    fn fetch_missed(&mut self, at: usize) {
+        let (host, now) = (&self.hosts[at], self.now);
+        let lacked = |it: &Publisher| {
+            let missed = host.handed[it.id.index()].0..it.chain.partition_point(|it| it.lands + 100 <= now);
+            (!missed.is_empty() && self.side_of(it.id) == host.side).then_some((it.id, missed))
+        };
+        let (mut lacked, mut room) = (Vec::from_iter(self.publishers.iter().filter_map(lacked)), usize::MAX);
+        if let Some(rate) = host.repairs_per_s {
+            lacked.shuffle(&mut self.rng);
+            room = rate / 10;
+        }
+        for (id, missed) in lacked {
+            let count = missed.len().min(room);
+            room -= count;
+            if count > 0 {
+                self.post(at, now, Event::Repaired(id, missed.start + count - 1));
+            }
+        }
+        // Those that were on their way when it came back are fetched later.
+        let host = &mut self.hosts[at];
+        host.has_missed_batches = host.handed.iter().zip(&self.publishers).any(|(handed, it)| {
+            let is_behind = || handed.1 < it.chain[it.chain.len() - 1].lands - HEAD_START_MS;
+            handed.0 < it.chain.len() && (host.repairs_per_s.is_some() || is_behind())
+        });
+    }
+
     fn reaches(&self, from: usize, to: usize) -> bool {
         let (from, to) = (&self.hosts[from], &self.hosts[to]);
         let knows = |host: &Host, other: &Host| host.roster.member(other.id).is_some();
@@ -383,21 +447,10 @@ impl Venue {
         let is_heard =
             |it: usize| it == at || is_level(it) || self.roster.member(self.hosts[it].id).is_none();
         self.post(at, self.now, Event::Input(Input::HearsEveryone((0..self.hosts.len()).all(is_heard))));
-        let (host, now) = (&self.hosts[at], self.now);
-        if host.has_missed_batches && host.side == 0 {
-            for id in (0..self.publishers.len() as u16).map(NodeId) {
-                let landed = self.publishers[id.index()].chain.partition_point(|it| it.lands + 100 <= now);
-                if landed > self.hosts[at].handed[id.index()].0 {
-                    self.post(at, now, Event::Batch(id, landed - 1));
-                }
-            }
-            // Those that were on their way when it came back are fetched later.
-            self.hosts[at].has_missed_batches =
-                self.hosts[at].handed.iter().zip(&self.publishers).any(|(handed, it)| {
-                    handed.0 < it.chain.len() && handed.1 < it.chain[it.chain.len() - 1].lands - HEAD_START_MS
-                });
+        if self.hosts[at].has_missed_batches {
+            self.fetch_missed(at);
         }
-        let host = &self.hosts[at];
+        let (host, now) = (&self.hosts[at], self.now);
         if now < host.last_block + QUIET_MS && host.status(now).is_some_and(|it| it.is_voting()) {
             return;
         }
@@ -407,7 +460,15 @@ impl Venue {
         let first = peer.tape.partition_point(|it| it.tip().blocks <= host.ledger.blocks());
         let (missed, when) =
             (peer.tape[first..].to_vec(), now + 1 + 2 * self.delay_ms(host.id, peer.id) as u64);
-        missed.into_iter().take(200).for_each(|it| self.post(at, when, Event::Fed(it)));
+        // A block is of no use without its batches.
+        let mut room = host.repairs_per_s.map(|it| it / 10);
+        for certified in missed.into_iter().take(200) {
+            if room == Some(0) {
+                break;
+            }
+            room = room.map(|it| it.saturating_sub(certified.blocks.iter().map(|it| it.entries.len()).sum()));
+            self.post(at, when, Event::Fed(certified));
+        }
     }
 
     fn step(&mut self, at: usize) {
@@ -424,12 +485,18 @@ impl Venue {
             }
         }
         let host = &mut self.hosts[at];
+        let synced = Input::LogSynced(host.log.synced(now));
         let (clocks, disk, began) =
             (host.clocks(now), host.disk.clone(), self.plan.real_signatures.then(thread_cpu_time));
         let (clerk, syncs, mut outputs) = (host.clerk.as_mut().expect("it is up"), disk.syncs(), Vec::new());
         let (checks, handled) = (CHECKS.get(), Cell::new(inputs.len() as u64));
-        let worked_ms = || ((2 * (CHECKS.get() - checks) + handled.get()) * self.check_us).div_ceil(2000);
+        let check_us = self.check_us * u64::from(host.slowness);
+        let worked_ms = || ((2 * (CHECKS.get() - checks) + handled.get()) * check_us).div_ceil(2000);
         let synced_at = || now + worked_ms() + (disk.syncs() - syncs) * self.plan.sync_ms;
+        if host.conduct != Conduct::Honest {
+            clerk.lead_however_slow();
+        }
+        clerk.take(synced, clocks);
         clerk.read_ahead(&inputs);
         inputs.into_iter().for_each(|input| clerk.take(input, clocks));
         let due = clerk.poll(clocks, &mut |output| {
@@ -438,7 +505,7 @@ impl Venue {
         });
         let rest_ms = clerk.rest().as_millis() as u64;
         let cpu = began.map_or(Duration::ZERO, |it| thread_cpu_time() - it);
-        (host.cpu, host.owed) = (host.cpu + cpu, host.owed + cpu.mul_f64(self.charge));
+        (host.cpu, host.owed) = (host.cpu + cpu, host.owed + cpu.mul_f64(self.charge) * host.slowness);
         let charged_ms = host.owed.as_millis() as u64;
         host.owed -= Duration::from_millis(charged_ms);
         host.due = now + (due - clocks.mono).as_micros().div_ceil(1000) as u64;
@@ -470,12 +537,16 @@ impl Venue {
                     self.post(at, when, Event::Input(Input::Note { from, bytes }));
                 }
             }
-            Event::Batch(..) if host.is_deaf => {}
-            Event::Batch(id, index) => {
+            Event::Batch(..) | Event::Repaired(..) if host.is_deaf => {}
+            Event::Batch(id, index) if host.repairs_per_s.is_some() && index > host.handed[id.index()].0 => {}
+            Event::Batch(id, index) | Event::Repaired(id, index) => {
                 let (arrived, handed) =
                     (host.clocks(when.saturating_sub(host.backlog_ms)).wall, &mut host.handed[id.index()].0);
                 let unseen = self.publishers[id.index()].chain[..=index].iter().skip(*handed);
-                inputs.extend(unseen.map(|it| Input::Batch { batch: it.batch.clone(), arrived }));
+                for Sent { batch, .. } in unseen {
+                    let position = Some(host.log.append(batch, self.now));
+                    inputs.push(Input::Batch { batch: batch.clone(), arrived, position });
+                }
                 *handed = (*handed).max(index + 1);
             }
             Event::Fed(certified) => self.append(at, when, certified),

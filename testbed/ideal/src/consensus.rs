@@ -115,7 +115,7 @@ impl Consensus {
             self.clerks.batch(&row).expect("the block was built from it").clone()
         });
         for clerk in self.clerks.0.values_mut() {
-            proposal.blocks().for_each(|block| clerk.desk.advance(block));
+            proposal.blocks().for_each(|block| drop(clerk.desk.advance(block)));
             clerk.reports.forget_before(slot::of(reel.ledger().tip().end));
         }
         let is_slow = self.rng.random_bool(self.habits.slow_share);

@@ -124,7 +124,7 @@ impl Listener {
         let (mut rows, mut sent, from) = (0, 0, first.max(self.next));
         for report in reports.from(first).take(PAGE * stride(links, shorthand)) {
             if report.sighting.slot >= self.next {
-                links.send(to, shorthand.report(report, now), now);
+                links.send(to, shorthand.report(report, reports.late_before(report.sighting.slot), now), now);
                 (self.next, sent) = (report.sighting.slot + 1, sent + 1);
                 rows += report.sighting.rows();
             }

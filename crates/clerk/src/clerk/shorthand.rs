@@ -5,31 +5,30 @@
 //! publisher's rows may take two more bytes.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
 use bytes::Bytes;
 use evencast_batch::Suite;
 use evencast_batch::batch::Header;
 use evencast_tape::slot::{self, Slot};
 use evencast_tape::{
-    Cut, Doubt, Entry, Guess, Hash, Meaning, Proposal, Report, RowIndex, RowName, Short, Whole,
+    Cut, Doubt, Entry, Guess, Hash, Meaning, Proposal, Report, Row, RowIndex, RowName, Short, Whole,
 };
 use evencast_types::{Instant, NodeId, Now};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
-use super::Clerk;
 use super::shelf::MOST_WANTED;
-use crate::engine::{Channel, read_proposal, write_proposal};
+use super::{Clerk, FETCH_EVERY};
+use crate::engine::read_ballot;
 use crate::link::SILENCE;
-use crate::message::{Message, Office};
+use crate::message::Message;
 use crate::store::Disk;
 
 /// The most rows, and messages, that are kept of those sent, and of each peer's that are not yet made out.
 const MOST_ROWS: usize = 1 << 18;
 const MOST_MESSAGES: usize = 256;
-/// A holder has so long to answer, beyond the round trip.
-const ANSWER_TIME: Duration = Duration::from_millis(50);
+/// A backlog of reports must not keep a clerk from its votes and its answers.
+const REPORTS_PER_TURN: usize = 96;
 
 struct Sent {
     id: u32,
@@ -81,13 +80,14 @@ pub struct Shorthand {
     rng: ChaCha20Rng,
     sent: VecDeque<Sent>,
     waiting: Vec<Waiting>,
+    has_more: bool,
     asks: BTreeMap<AskKey, Ask>,
 }
 
 impl Shorthand {
     pub fn new(seed: [u8; 32]) -> Self {
-        let (index, is_spoken, sent, waiting, asks) = Default::default();
-        Self { index, is_spoken, rng: ChaCha20Rng::from_seed(seed), sent, waiting, asks }
+        let (index, is_spoken, sent, waiting, has_more, asks) = Default::default();
+        Self { index, is_spoken, rng: ChaCha20Rng::from_seed(seed), sent, waiting, has_more, asks }
     }
 
     fn keep(&mut self, key: Hash, (short, meaning): (Short, Meaning), now: Instant) -> Bytes {
@@ -113,18 +113,18 @@ impl Shorthand {
         self.sent.iter().rfind(|it| it.key == *key && now < it.at + SILENCE / 5).map(|it| it.message.clone())
     }
 
-    pub fn report(&mut self, report: &Report, now: Instant) -> Bytes {
+    pub fn report(&mut self, report: &Report, named_before: &[Row], now: Instant) -> Bytes {
         if !self.is_spoken || report.sighting.rows() == 0 {
             return Message::Report(report.clone()).encode();
         }
         let key = *<[u8; 64]>::from(report.signature).first_chunk().expect("64 bytes");
         self.written(&key, now).unwrap_or_else(|| {
-            let short = Short::of_report(report, &self.index, self.rng.random());
+            let short = Short::of_report(report, named_before, &self.index, self.rng.random());
             self.keep(key, short, now)
         })
     }
 
-    /// This clerk is about to propose it, on top of `cut`.
+    /// This clerk is about to propose it, and `cut` comes after it.
     pub fn prepare(&mut self, proposal: &Proposal, cut: &Cut, now: Instant) {
         if self.is_spoken
             && let Some(short) = Short::of_proposal(proposal, cut, &self.index, self.rng.random())
@@ -135,7 +135,7 @@ impl Shorthand {
 
     /// The short form of what the engine sends on [`Channel::Proposals`], if that was prepared.
     pub fn proposal(&self, bytes: &Bytes) -> Option<Bytes> {
-        let key = read_proposal(Some(bytes).filter(|_| self.is_spoken)?)?.ballot.digest();
+        let key = read_ballot(Some(bytes).filter(|_| self.is_spoken)?)?.digest();
         self.sent.iter().rfind(|it| it.key == key).map(|it| it.message.clone())
     }
 
@@ -179,9 +179,9 @@ impl Shorthand {
     pub fn next_timer(&self, now: Instant) -> Instant {
         let times = self.waiting.iter().map(|it| match it.stage {
             Stage::Fetching(until) | Stage::Doubted(until) => until,
-            Stage::New | Stage::Corrected => now + ANSWER_TIME,
+            Stage::New | Stage::Corrected => now + FETCH_EVERY,
         });
-        times.fold(Instant::NEVER, Instant::min)
+        times.fold(if self.has_more { now } else { Instant::NEVER }, Instant::min)
     }
 }
 
@@ -206,7 +206,17 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
     pub(super) fn read_shorts(&mut self, now: Now) {
         self.shorthand.asks.retain(|_, it| now.mono < it.until);
         let mut waiting = std::mem::take(&mut self.shorthand.waiting);
-        waiting.retain_mut(|it| !self.is_passed(&it.guess.short) && self.read_short(it, now));
+        let mut room = REPORTS_PER_TURN;
+        waiting.retain_mut(|it| {
+            let is_new_report = it.stage == Stage::New && it.guess.short.ballot().is_none();
+            if self.is_passed(&it.guess.short) || is_new_report && room == 0 {
+                return !self.is_passed(&it.guess.short);
+            }
+            let stays = self.read_short(it, now);
+            room -= usize::from(is_new_report && !(stays && it.stage == Stage::New));
+            stays
+        });
+        self.shorthand.has_more = room == 0;
         self.shorthand.waiting = waiting;
     }
 
@@ -214,6 +224,11 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
     fn read_short(&mut self, waiting: &mut Waiting, now: Now) -> bool {
         let Waiting { from, id, ref mut guess, stage } = *waiting;
         let lacked = guess.lacking().len();
+        if let (None, Some(slot), Some(earlier)) =
+            (guess.short.ballot(), guess.short.slot(), self.reports.tray.of(from))
+        {
+            guess.recall(earlier.late_before(slot));
+        }
         guess.fill(&self.shorthand.index);
         let lacking = guess.lacking().len();
         let is_doubted = matches!(stage, Stage::Doubted(_));
@@ -225,6 +240,10 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
         }
         // Its own node may have the batches, and be slow to read them.
         let unread = slot::open(self.unread.awaited_from(now.wall))..slot::open(now.wall);
+        // Most of a report's late rows will not count, and their batches may be too old for a print to find.
+        let lacks_late_row = || {
+            guess.short.ballot().is_none() && guess.lacking().any(|it| matches!(it, RowName::Printed { .. }))
+        };
         waiting.stage = match stage {
             Stage::Corrected => {
                 self.gate.penalize(from, now.mono);
@@ -232,7 +251,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
             }
             Stage::Doubted(until) => return now.mono < until,
             Stage::New if lacking > 0 && guess.short.slot().is_some_and(|it| unread.contains(&it)) => stage,
-            Stage::New if (1..=MOST_WANTED).contains(&lacking) => {
+            Stage::New if (1..=MOST_WANTED).contains(&lacking) && !lacks_late_row() => {
                 Stage::Fetching(self.fetch_named(from, guess, now.mono))
             }
             Stage::Fetching(until) if lacking > 0 && now.mono < until => {
@@ -255,15 +274,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
         match whole {
             Whole::Report(report) => self.take_report(from, report, now.mono),
             Whole::Proposal(proposal) => {
-                let office =
-                    Office { epoch: proposal.ballot.tip.epoch, committee: proposal.ballot.tip.committee };
-                self.take_engine_message(
-                    from,
-                    office,
-                    Channel::Proposals,
-                    write_proposal(&proposal),
-                    now.mono,
-                );
+                self.take_proposal(from, proposal, now.mono);
                 true
             }
         }
@@ -272,14 +283,18 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
     /// Asks for the lacking batches that nobody has been asked for. Returns when all should have come.
     fn fetch_named(&mut self, writer: NodeId, guess: &Guess, now: Instant) -> Instant {
         let seats = self.bench.as_ref().map_or(&[][..], |it| it.seats());
-        let nearest =
-            self.links.nearest(now).into_iter().filter_map(|id| seats.iter().position(|it| it.id == id));
+        let nearest = self
+            .links
+            .nearest(now)
+            .into_iter()
+            .filter(|&id| self.is_quick(id, now))
+            .filter_map(|id| seats.iter().position(|it| it.id == id));
         let namers = guess.first_namers(&Vec::from_iter(nearest));
         let (mut by_holder, mut new, mut last) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new(), now);
         for (name, namer) in guess.lacking().zip(namers) {
             let ask = self.shorthand.asks.get(&key_of(name)).map(|it| it.until).unwrap_or_else(|| {
                 let holder = namer.map_or(writer, |seat| seats[seat].id);
-                let until = now + self.links.round_trip(holder) * 3 / 2 + ANSWER_TIME;
+                let until = now + self.links.answer_time(holder);
                 let ask = new.entry(key_of(name)).or_insert(Ask { holder, batches: 0, until });
                 ask.batches += 1;
                 by_holder.entry(ask.holder).or_default().push(name);
@@ -290,7 +305,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
         self.shorthand.asks.extend(new);
         for (holder, names) in by_holder {
             self.links.send(holder, Message::WantNamed(names).encode(), now);
-            self.next_fetch = self.next_fetch.max(now);
+            self.fetched_at = now;
         }
         last
     }

@@ -12,21 +12,35 @@ const MOST_STRETCH: u32 = 16;
 const CALM: Duration = Duration::from_secs(60);
 /// It is halved sooner if, for so long, every block has become final within the timeout that would then hold.
 const BRISK: Duration = Duration::from_secs(2);
+/// The engine's longest wait for a view is so many halves of its timeout.
+const HURRIES: u32 = 3;
 
 pub struct Tempo {
     /// The node's clock and the engine's, when they were last read.
     read: (Instant, Instant),
     stretch: u32,
+    /// It runs so many times slower still, for as long as a new leader would not help.
+    pub drag: u32,
     changed: Instant,
     /// The last moment at which a stall had another explanation.
     excused: Instant,
     /// Since when every block has become final that quickly.
     brisk: Option<Instant>,
+    /// The view that it has last hurried, since when, and how often.
+    hurried: (u64, Instant, u32),
 }
 
 impl Tempo {
     pub fn new(now: Instant) -> Self {
-        Self { read: (now, now), stretch: 1, changed: now, excused: now, brisk: None }
+        Self {
+            read: (now, now),
+            stretch: 1,
+            drag: 1,
+            changed: now,
+            excused: now,
+            brisk: None,
+            hurried: (0, now, 0),
+        }
     }
 
     pub fn stretch(&self) -> u32 {
@@ -35,7 +49,7 @@ impl Tempo {
 
     /// The tape last moved at `moved`. True if the stall has outlasted a stretch, so that slowness may not be its cause.
     pub fn advance(&mut self, now: Instant, moved: Instant, has_quorum: impl FnOnce() -> bool) -> bool {
-        self.read = (now, self.read.1 + (now - self.read.0) / self.stretch);
+        self.read = (now, self.read.1 + (now - self.read.0) / (self.stretch * self.drag));
         let stalled = now - moved.max(self.excused).max(self.changed);
         if now - moved > STALL / 4 && !has_quorum() {
             self.excused = now;
@@ -59,12 +73,30 @@ impl Tempo {
         }
     }
 
+    /// The clerk has not run for so long, and must read what has come before it calls anyone late.
+    pub fn skip(&mut self, pause: Duration) {
+        self.read.0 += pause;
+    }
+
+    /// Brings the end of that view half a `timeout` nearer. False if that has been done often enough for now, since the
+    /// engine may be fetching what it needs to enter the view, and those timeouts run out too.
+    pub fn hurry(&mut self, view: u64, timeout: Duration, now: Instant) -> bool {
+        if self.hurried.0 != view || now >= self.hurried.1 + timeout {
+            self.hurried = (view, now, 0);
+        }
+        let has_room = self.hurried.2 < HURRIES;
+        if has_room {
+            (self.read.1, self.hurried.2) = (self.read.1 + timeout / 2, self.hurried.2 + 1);
+        }
+        has_room
+    }
+
     pub fn engine_time(&self) -> Instant {
         self.read.1
     }
 
     /// When the engine's clock will show `time`.
     pub fn when(&self, time: Instant) -> Instant {
-        self.read.0 + (time - self.read.1).min(CALM) * self.stretch
+        self.read.0 + (time - self.read.1).min(CALM) * self.stretch * self.drag
     }
 }

@@ -23,8 +23,11 @@ impl Unread {
 
     /// The time from which on the clerk leaves batches to its own node, which will soon have read them.
     pub fn awaited_from(&self, now: WallTime) -> WallTime {
-        let is_brief = |&it: &WallTime| now < slot::due(slot::open(it)) + LONGEST_WAIT;
-        self.since.filter(is_brief).map_or(now, |it| it.min(now))
+        self.since.filter(|_| self.long_backlog(now).is_none()).map_or(now, |it| it.min(now))
+    }
+
+    pub fn long_backlog(&self, now: WallTime) -> Option<Duration> {
+        self.since.filter(|&it| now >= slot::due(slot::open(it)) + LONGEST_WAIT).map(|it| now - it)
     }
 
     /// Whether the node has yet to read as far as `time`, and so will say when it has.

@@ -35,6 +35,7 @@ const MOST_REPEATED: usize = 8;
 const PROBES: usize = 3;
 /// It stands in for one that has not been measured.
 const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(400);
+const ANSWER_DELAY: Duration = Duration::from_millis(50);
 pub const SILENCE: Duration = Duration::from_millis(2500);
 /// Two numbers that are further apart are from different runs of the sender.
 const SAME_RUN: u32 = 1 << 20;
@@ -114,6 +115,12 @@ impl Links {
         self.peers.get(&id).is_some_and(|it| it.is_live(now))
     }
 
+    /// It is live, and owes no acknowledgement that is overdue.
+    pub fn is_prompt(&self, id: NodeId, now: Instant) -> bool {
+        let has_just_spoken = |it: &Peer| it.heard.is_some_and(|at| now < at + 2 * ACK_DELAY);
+        self.peers.get(&id).is_some_and(|it| it.is_live(now) && (it.timeouts == 0 || has_just_spoken(it)))
+    }
+
     /// The live peers, the nearest first.
     pub fn nearest(&self, now: Instant) -> Vec<NodeId> {
         let mut live: Vec<_> = self.peers.iter().filter(|it| it.1.is_live(now)).collect();
@@ -121,8 +128,10 @@ impl Links {
         live.into_iter().map(|it| *it.0).collect()
     }
 
-    pub fn round_trip(&self, id: NodeId) -> Duration {
-        self.peers.get(&id).and_then(|it| it.round_trip).unwrap_or(LONGEST_ROUND_TRIP)
+    /// How long to wait for the peer's answer before another is asked.
+    pub fn answer_time(&self, id: NodeId) -> Duration {
+        let round_trip = self.peers.get(&id).and_then(|it| it.round_trip).unwrap_or(Duration::MAX);
+        round_trip.min(LONGEST_ROUND_TRIP) * 3 / 2 + ANSWER_DELAY
     }
 
     pub fn is_congested(&self, id: NodeId) -> bool {

@@ -10,7 +10,10 @@ use evencast_durable::SECTOR_BYTES;
 
 use super::{Disk, Store};
 
-const MAGIC: &[u8; 8] = b"EVCLERK2";
+/// The first record's checksum starts from it too. An earlier release so finds no record, and calls the file damaged.
+const MAGIC: &[u8; 8] = b"EVCLERK3";
+/// Release 475c4788 wrote this, and had no copies or references in its records.
+const LAST_MAGIC: &[u8; 8] = b"EVCLERK2";
 const HEADS: [usize; 2] = [0, SECTOR_BYTES];
 const HEAD_BYTES: usize = 24;
 pub(super) const FIRST_RECORD: usize = HEADS.len() * SECTOR_BYTES;
@@ -62,7 +65,7 @@ fn layout(bytes: &[u8]) -> (usize, Option<u64>) {
         let synced = u64::from_le_bytes(*bytes.get(at + MAGIC.len()..)?.first_chunk()?);
         bytes[at..].starts_with(&head(magic, synced)).then_some(synced)
     };
-    match HEADS.into_iter().filter_map(|at| synced_at(MAGIC, at)).max() {
+    match HEADS.into_iter().filter_map(|at| synced_at(MAGIC, at).or(synced_at(LAST_MAGIC, at))).max() {
         None if bytes.get(HEAD_BYTES..).and_then(|it| record(it, &Checksum::default())).is_some() => {
             (HEAD_BYTES, synced_at(OLD_MAGIC, 0))
         }
@@ -86,8 +89,8 @@ impl<D: Disk> Log<D> {
             None => Found::Nothing,
             Some(bytes) => {
                 let (first_record, synced) = layout(&bytes);
-                let (mut rest, mut checksum) =
-                    (bytes.get(first_record..).unwrap_or_default(), Checksum::default());
+                let mut rest = bytes.get(first_record..).unwrap_or_default();
+                let mut checksum = if record(rest, MAGIC).is_some() { *MAGIC } else { Checksum::default() };
                 while let Some((changes, next, after)) = record(rest, &checksum) {
                     store.replay(changes);
                     (rest, checksum) = (after, next);
@@ -123,7 +126,7 @@ impl<D: Disk> Log<D> {
         let limit = self.peak + (self.peak * GROWTH).clamp(LEAST_GROWTH, self.most_growth).max(self.peak);
         if !is_sound || self.length + store.unsaved() as u64 >= limit {
             let mut bytes = vec![0; FIRST_RECORD];
-            self.checksum = Checksum::default();
+            self.checksum = *MAGIC;
             self.add_record(&store.take_snapshot(), &mut bytes);
             self.length = bytes.len() as u64;
             HEADS
@@ -228,12 +231,37 @@ mod tests {
     }
 
     #[test]
-    fn a_log_with_one_head_opens_whole() {
+    fn the_logs_of_earlier_releases_open_whole() {
         let directory = tempfile::tempdir().unwrap();
-        let records = counted(directory.path()).0.split_off(FIRST_RECORD);
-        let old = [head(OLD_MAGIC, (HEAD_BYTES + records.len()) as u64), records].concat();
-        assert_eq!(reopen(directory.path(), &old), (Found::Whole, Some(vec![3])));
-        assert_eq!(reopen(directory.path(), &old[..old.len() - 1]), (Found::Damaged, Some(vec![2])));
+        let ((mut log, store, _), mut records) =
+            (Log::open(FileDisk::open(directory.path(), Duration::ZERO).unwrap()), Vec::new());
+        for count in 0..4 {
+            store.put("folder", b"count", &[count]);
+            log.add_record(&store.take_changes(), &mut records);
+        }
+        let mut two_heads = head(LAST_MAGIC, (FIRST_RECORD + records.len()) as u64);
+        two_heads.resize(SECTOR_BYTES, 0);
+        for heads in [head(OLD_MAGIC, (HEAD_BYTES + records.len()) as u64), two_heads.repeat(2)] {
+            let old = [&heads[..], &records].concat();
+            assert_eq!(reopen(directory.path(), &old), (Found::Whole, Some(vec![3])));
+            assert_eq!(reopen(directory.path(), &old[..old.len() - 1]), (Found::Damaged, Some(vec![2])));
+        }
+    }
+
+    #[test]
+    fn bytes_that_another_file_has_are_logged_once_and_outlive_that_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let open = || Log::open(FileDisk::open(directory.path(), Duration::ZERO).unwrap());
+        let ((mut log, store, _), [old, new]) = (open(), [[1; 9000], [2; 9000]]);
+        log.save(&store).unwrap();
+        for (name, bytes) in [(b"a", &old), (b"b", &old), (b"a", &new), (b"c", &new), (b"d", &old)] {
+            store.put("folder", name, bytes);
+        }
+        store.remove("folder", b"a");
+        log.save(&store).unwrap();
+        assert!(log.length < 20_000, "{}", log.length);
+        let found = [b"a", b"b", b"c", b"d"].map(|it| open().1.get("folder", it));
+        assert_eq!(found, [None, Some(old), Some(new), Some(old)].map(|it| it.map(Vec::from)));
     }
 
     #[test]

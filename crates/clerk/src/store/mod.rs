@@ -6,7 +6,9 @@
 mod disk;
 mod log;
 
-use std::collections::BTreeMap;
+use std::borrow::Cow;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -14,6 +16,10 @@ use serde::{Deserialize, Serialize};
 
 pub use disk::{Disk, FileDisk};
 pub use log::{Found, Log};
+
+/// Writes of so many bytes are compared with the last so many others.
+const LONG_WRITE_BYTES: usize = 1024;
+const LONG_WRITES: usize = 64;
 
 /// A folder, and a name within it.
 pub type Name = (String, Vec<u8>);
@@ -28,6 +34,12 @@ enum Change<'a> {
     },
     Resize(u64),
     Remove,
+    /// Writes bytes that another file has. The engine keeps three copies of each proposal.
+    Copy {
+        offset: u64,
+        from: Cow<'a, Name>,
+        span: Range<usize>,
+    },
 }
 
 fn as_bytes<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
@@ -37,13 +49,16 @@ fn as_bytes<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, 
 impl Change<'_> {
     fn apply(&self, content: &mut Vec<u8>) {
         match *self {
+            Self::Write { offset, bytes } if offset == content.len() as u64 => {
+                content.extend_from_slice(bytes)
+            }
             Self::Write { offset, bytes } => {
                 let range = offset as usize..offset as usize + bytes.len();
                 content.resize(content.len().max(range.end), 0);
                 content[range].copy_from_slice(bytes);
             }
             Self::Resize(length) => content.resize(length as usize, 0),
-            Self::Remove => {}
+            Self::Remove | Self::Copy { .. } => {}
         }
     }
 
@@ -58,6 +73,28 @@ struct Inner {
     files: BTreeMap<Name, Content>,
     /// What the log does not have yet.
     changes: Vec<u8>,
+    long_writes: VecDeque<(Name, Range<usize>)>,
+}
+
+impl Inner {
+    /// Call it before the change is made.
+    fn note(&mut self, name: &Name, change: &Change<'_>) {
+        let &Change::Write { offset, bytes } = change else { return change.note(name, &mut self.changes) };
+        let has_them = |(from, span): &&(Name, Range<usize>)| {
+            span.len() == bytes.len()
+                && self.files.get(from).is_some_and(|it| it.lock().get(span.clone()) == Some(bytes))
+        };
+        let is_long = bytes.len() >= LONG_WRITE_BYTES;
+        match is_long.then(|| self.long_writes.iter().rfind(has_them)).flatten() {
+            Some((from, span)) => Change::Copy { offset, from: Cow::Borrowed(from), span: span.clone() }
+                .note(name, &mut self.changes),
+            None => change.note(name, &mut self.changes),
+        }
+        if is_long {
+            self.long_writes.drain(..self.long_writes.len().saturating_sub(LONG_WRITES));
+            self.long_writes.push_back((name.clone(), offset as usize..offset as usize + bytes.len()));
+        }
+    }
 }
 
 /// Clones share the files.
@@ -93,6 +130,10 @@ impl Store {
 
     pub fn get(&self, folder: &str, name: &[u8]) -> Option<Vec<u8>> {
         self.0.lock().files.get(&(folder.to_owned(), name.to_vec())).map(|it| it.lock().clone())
+    }
+
+    pub fn has(&self, folder: &str, name: &[u8]) -> bool {
+        self.0.lock().files.contains_key(&(folder.to_owned(), name.to_vec()))
     }
 
     /// In rising order.
@@ -144,6 +185,11 @@ impl Store {
         while let Ok(((name, change), rest)) = postcard::take_from_bytes::<(Name, Change<'_>)>(changes) {
             match change {
                 Change::Remove => drop(files.remove(&name)),
+                Change::Copy { offset, from, span } => {
+                    let bytes = files.get(&from).and_then(|it| it.lock().get(span).map(<[u8]>::to_vec));
+                    let write = Change::Write { offset, bytes: &bytes.unwrap_or_default() };
+                    write.apply(&mut files.entry(name).or_default().lock());
+                }
                 change => change.apply(&mut files.entry(name).or_default().lock()),
             }
             changes = rest;
@@ -170,10 +216,10 @@ impl File {
     }
 
     fn change(&self, change: &Change<'_>) {
-        change.apply(&mut self.content.lock());
         let inner = &mut *self.store.0.lock();
         if inner.files.get(&self.name).is_some_and(|it| Arc::ptr_eq(it, &self.content)) {
-            change.note(&self.name, &mut inner.changes);
+            inner.note(&self.name, change);
         }
+        change.apply(&mut self.content.lock());
     }
 }

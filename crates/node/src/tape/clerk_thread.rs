@@ -75,7 +75,10 @@ impl ClerkThread {
 
 impl Clerk for ClerkThread {
     fn tell(&self, input: Input) {
-        let can_wait = matches!(input, Input::Batch { .. } | Input::Notice { .. } | Input::Hold { .. });
+        let can_wait = matches!(
+            input,
+            Input::Batch { .. } | Input::Notice { .. } | Input::Hold { .. } | Input::LogSynced(_)
+        );
         self.shared.add([input]);
         if !can_wait {
             self.shared.ring();

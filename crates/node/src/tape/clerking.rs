@@ -133,6 +133,7 @@ impl Clerking {
         let inheritance = self.stored.cut().to_inherit(roster, |id| setup.log.last(id));
         let (me, secret, ledger, seed) =
             (setup.me, setup.secret.clone(), self.stored.clone(), machine.seed());
+        let log = setup.log.clone();
         let clerk = evencast_clerk::Setup {
             me,
             secret,
@@ -140,6 +141,7 @@ impl Clerking {
             ledger,
             inheritance: inheritance.clone(),
             spare_bytes: setup.retention_bytes / 2,
+            read_log: Box::new(move |positions| log.batches_at(positions)),
             seed,
         };
         if self.failure.is_none() {
@@ -318,7 +320,7 @@ impl Clerking {
         for batch in
             std::iter::successors(next(after), |batch| next(batch.header().end())).take(WANTED_BATCHES)
         {
-            office.clerk.tell(ToClerk::Batch { batch, arrived: now });
+            office.clerk.tell(ToClerk::Batch { batch, arrived: now, position: None });
         }
     }
 }

@@ -20,7 +20,10 @@ impl<K: Ord, V> Sorted<K, V> {
     }
 
     fn find(&self, key: &K) -> Result<usize, usize> {
-        self.0.binary_search_by(|it| it.0.cmp(key))
+        match self.0.back() {
+            Some(last) if last.0 >= *key => self.0.binary_search_by(|it| it.0.cmp(key)),
+            _ => Err(self.0.len()),
+        }
     }
 
     pub fn get(&self, key: &K) -> Option<&V> {
@@ -33,16 +36,20 @@ impl<K: Ord, V> Sorted<K, V> {
 
     /// A key that is there already keeps its value.
     pub fn add(&mut self, key: K, value: V) {
-        if self.0.back().is_none_or(|it| it.0 < key) {
-            self.0.push_back((key, value));
-        } else if let Err(at) = self.find(&key) {
-            self.0.insert(at, (key, value));
+        match self.find(&key) {
+            Ok(_) => {}
+            Err(at) if at < self.0.len() => self.0.insert(at, (key, value)),
+            Err(_) => self.0.push_back((key, value)),
         }
     }
 
     pub fn remove(&mut self, key: &K) -> Option<V> {
         let at = if self.first()? == key { 0 } else { self.find(key).ok()? };
         let (_, value) = self.0.remove(at)?;
+        if self.0.is_empty() {
+            // The next key then goes where this one was, which may still be in the cache.
+            self.0.clear();
+        }
         if self.0.capacity() > USUAL_ROOM.max(8 * self.0.len()) {
             self.0.shrink_to(self.0.capacity() / 2);
         }

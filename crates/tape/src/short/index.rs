@@ -3,6 +3,7 @@
 
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 
 use evencast_batch::crypto::Hash;
 use evencast_types::{NodeId, Sequence, WallTime};
@@ -18,8 +19,10 @@ const MOST_SLOTS: usize = 512;
 /// A print names one of a publisher's last so many batches. Its reader may have newer ones, and so looks further back.
 const WRITTEN_DEPTH: usize = 32;
 const READ_DEPTH: usize = 4 * WRITTEN_DEPTH;
-/// A publisher whose batches have been misread is named by prints for up to so long, which is an hour.
-const MISREAD_FOR: Slot = 72_000;
+/// A publisher whose batches have been misread is named by prints for 2 s, since the reader may only have lacked one.
+/// Each further time lasts so many times longer, up to an hour.
+const MISREAD_FOR: [Slot; 2] = [40, 72_000];
+const MISREAD_GROWTH: Slot = 16;
 
 /// Sixteen bits of a hash. Nobody who does not know the salt can make two batches with the same.
 pub(super) type Print = [u8; 2];
@@ -82,7 +85,8 @@ impl Sheet {
 pub struct RowIndex {
     /// By id, and then in order of end and hash.
     chains: Vec<VecDeque<Seen>>,
-    misread_until: FxHashMap<NodeId, Slot>,
+    /// The slots for which a publisher was last named by prints.
+    misread: FxHashMap<NodeId, Range<Slot>>,
     sheets: BTreeMap<Slot, Sheet>,
     /// The first slot that the tape has not decided.
     pub taped: Slot,
@@ -144,7 +148,7 @@ impl RowIndex {
 
     /// As [`Self::find`], if a reader is likely to find `row` by that name too.
     pub(super) fn confirm(&self, name: RowName, row: &Row) -> Option<Entry> {
-        let is_misread = || self.misread_until.get(&row.publisher).is_some_and(|&it| it > self.taped);
+        let is_misread = || self.misread.get(&row.publisher).is_some_and(|it| it.end > self.taped);
         if matches!(name, RowName::Nth { .. }) && is_misread() {
             return None;
         }
@@ -153,6 +157,11 @@ impl RowIndex {
 
     /// A reader has taken another of this publisher's batches for the one that was meant.
     pub(super) fn note_misread(&mut self, publisher: NodeId) {
-        self.misread_until.insert(publisher, self.taped + MISREAD_FOR);
+        let ([least, most], last) = (MISREAD_FOR, self.misread.entry(publisher).or_default());
+        if last.end <= self.taped {
+            let is_again = self.taped < last.end + most;
+            let length = if is_again { (last.end - last.start) * MISREAD_GROWTH } else { 0 };
+            *last = self.taped..self.taped + length.clamp(least, most);
+        }
     }
 }

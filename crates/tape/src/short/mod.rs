@@ -20,6 +20,9 @@ use round::ShortRound;
 
 /// A message with more rows goes whole, so that a few bytes cannot cause much work.
 const MOST_SHORT_ROWS: usize = 1 << 16;
+/// A batch that is late at one clerk may not have reached the leader yet. While a report has no more new late rows than
+/// this, they go whole, which spares the leader a round trip.
+const FEW_LATE_ROWS: usize = 64;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 enum Form {
@@ -54,17 +57,20 @@ pub struct Doubt {
 }
 
 impl Short {
-    /// The `salt` must be drawn afresh.
-    pub fn of_report(report: &Report, index: &RowIndex, salt: u64) -> (Self, Meaning) {
+    /// The `salt` must be drawn afresh. The late rows of the writer's last report are `named_before`.
+    pub fn of_report(report: &Report, named_before: &[Row], index: &RowIndex, salt: u64) -> (Self, Meaning) {
         let Sighting { since, slot, ref on_time, ref late } = report.sighting;
         let mut writer = Writer { index, salt, meaning: Meaning::default() };
-        let listings = [on_time, late].map(|rows| writer.list(rows, slot, |_| true));
+        let is_old = |row: &Row| named_before.binary_search(row).is_ok();
+        let are_few = late.iter().filter(|it| !is_old(it)).count() <= FEW_LATE_ROWS;
+        let is_common = |at: usize| !are_few || is_old(&late[at]);
+        let listings = [writer.list(on_time, slot, |_| true), writer.list(late, slot, is_common)];
         let sighting = Sighting { since, slot, ..Sighting::default() };
         let rest = Report { sighting, stance: report.stance.clone(), signature: report.signature };
         (Self { salt, form: Form::Report(rest, listings.into()) }, writer.meaning)
     }
 
-    /// The proposal builds on `cut`. None if it is too large.
+    /// The `cut` is that before the proposal or after it. None if it is too large.
     pub fn of_proposal(
         proposal: &Proposal,
         cut: &Cut,
@@ -144,6 +150,16 @@ impl Guess {
     /// Looks for the rows that it still lacks.
     pub fn fill(&mut self, index: &RowIndex) {
         self.lacking.retain(|&(at, name)| index.find(name).map(|entry| self.rows[at] = entry).is_none());
+    }
+
+    /// Looks for a report's late rows among those that its writer has `named_before`, which are in rising order.
+    pub fn recall(&mut self, named_before: &[Row]) {
+        self.lacking.retain(|&(at, name)| {
+            let RowName::Printed { publisher, salt, print } = name else { return true };
+            let own = named_before[named_before.partition_point(|it| it.publisher < publisher)..].iter();
+            let found = own.take(3).find(|it| it.publisher == publisher && print_of(&it.hash, salt) == print);
+            found.map(|row| (self.rows[at].end, self.rows[at].hash) = (row.end, row.hash)).is_none()
+        });
     }
 
     pub fn lacking(&self) -> impl ExactSizeIterator<Item = RowName> {

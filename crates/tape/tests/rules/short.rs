@@ -42,8 +42,10 @@ fn messages(batches: &[Batch], index: &RowIndex, dice: &mut Dice) -> [(Whole, (S
     let bundle = Bundle::of(&Vec::from_iter(reports.iter().enumerate()));
     let proposal = tape.propose(bundle, &Held::of(batches)).unwrap();
     let short = Short::of_proposal(&proposal, tape.ledger.cut(), index, dice.below(u64::MAX)).unwrap();
-    let report =
-        (Whole::Report(reports[6].clone()), Short::of_report(&reports[6], index, dice.below(u64::MAX)));
+    let report = (
+        Whole::Report(reports[6].clone()),
+        Short::of_report(&reports[6], &reports[6].sighting.late, index, dice.below(u64::MAX)),
+    );
     [report, (Whole::Proposal(proposal), short)]
 }
 
@@ -79,7 +81,7 @@ fn a_publisher_that_has_been_misread_once_is_not_misread_again() {
     let (mut index, reader) = (index_of([&real]), index_of([&real, &fork]));
     let report = Tape::new(4).report(0, &[&real], &[]);
     let is_right = [1, 2].map(|salt| {
-        let (short, meaning) = Short::of_report(&report, &index, salt);
+        let (short, meaning) = Short::of_report(&report, &[], &index, salt);
         let guess = guess(&short, &reader);
         meaning.answer(&guess.doubt(salt), &mut index);
         guess.whole() == Some(Whole::Report(report.clone()))

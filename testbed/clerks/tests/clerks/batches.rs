@@ -34,6 +34,35 @@ fn a_block_that_was_voted_for_survives_a_power_cut_that_takes_its_batches_from_e
     }
 }
 
+/// The nodes' logs keep a batch for 20 s.
+#[test]
+fn final_batches_that_no_node_has_stored_survive_a_power_cut_however_late_that_comes() {
+    for ms in [1000, 25_000] {
+        let mut venue = running(54, 4, 4);
+        venue.hosts.iter_mut().for_each(|it| it.drops_blocks = true);
+        venue.run(500);
+        venue.orders_per_s = 0.0;
+        venue.run(ms);
+        assert!(venue.untaped(venue.now) > 50);
+        (0..4).for_each(|at| venue.cut_power(at));
+        venue.hosts.iter_mut().for_each(|it| (it.is_deaf, it.drops_blocks) = (true, false));
+        venue.start_all();
+        assert_live(&mut venue, 10_000);
+    }
+}
+
+#[test]
+fn a_clerk_writes_little_of_what_its_nodes_log_has() {
+    let mut venue = running(55, 4, 4);
+    venue.orders_per_s = 6000.0;
+    venue.run(1000);
+    let before = venue.hosts[0].disk.written();
+    venue.run(3000);
+    // The orders alone take 1.2 MB a second.
+    let written = (venue.hosts[0].disk.written() - before) / 3;
+    assert!(written < 600_000, "{written} bytes a second");
+}
+
 #[test]
 fn the_tape_goes_on_when_the_only_clerk_that_named_a_batch_has_lost_it() {
     let mut lost = 0;

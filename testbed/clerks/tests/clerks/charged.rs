@@ -16,6 +16,7 @@ fn tape(charge: f64, link_mbit_s: Option<u32>) -> Figures {
         auction_ms: 0,
         real_signatures: charge > 0.0,
         charge,
+        slow: 0,
         link_mbit_s,
         wire: 5,
     })

@@ -11,6 +11,7 @@ mod disks;
 mod hostile;
 mod outages;
 mod overload;
+mod slow;
 mod traffic;
 mod witnesses;
 
