@@ -161,6 +161,11 @@ impl Host {
         })
     }
 
+    /// Its clerk's file and its tape stay. Call it while it is down.
+    pub fn lose_log(&mut self) {
+        self.log = NodeLog::default();
+    }
+
     pub fn is_up(&self) -> bool {
         self.clerk.is_some()
     }

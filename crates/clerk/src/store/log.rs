@@ -12,7 +12,7 @@ use super::{Disk, Store};
 
 /// The first record's checksum starts from it too. An earlier release so finds no record, and calls the file damaged.
 const MAGIC: &[u8; 8] = b"EVCLERK3";
-/// Release 475c4788 wrote this, and had no copies or references in its records.
+/// Releases 475c4788 and 2479c4be wrote this, and had no copies or references in their records.
 const LAST_MAGIC: &[u8; 8] = b"EVCLERK2";
 const HEADS: [usize; 2] = [0, SECTOR_BYTES];
 const HEAD_BYTES: usize = 24;
@@ -249,6 +249,25 @@ mod tests {
     }
 
     #[test]
+    fn the_files_that_clerks_of_475c4788_left_open_whole_and_are_rewritten_without_loss() {
+        let left =
+            concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/fixtures/release-475c4788/signed/data.tar.xz");
+        let directory = tempfile::tempdir().unwrap();
+        let mut tar = std::process::Command::new("tar");
+        assert!(tar.arg("-xf").arg(left).arg("-C").arg(directory.path()).status().unwrap().success());
+        for name in ["ams", "fra", "nyc", "lon"] {
+            let folder = directory.path().join(name).join("clerk");
+            let open = || Log::open(FileDisk::open(&folder, Duration::ZERO).unwrap());
+            let (mut log, store, found) = open();
+            assert!(found == Found::Whole && store.has("recall", b"own"), "{name}");
+            log.save(&store).unwrap();
+            drop(log);
+            let (_, rewritten, found) = open();
+            assert!(found == Found::Whole && rewritten.take_snapshot() == store.take_snapshot(), "{name}");
+        }
+    }
+
+    #[test]
     fn bytes_that_another_file_has_are_logged_once_and_outlive_that_file() {
         let directory = tempfile::tempdir().unwrap();
         let open = || Log::open(FileDisk::open(directory.path(), Duration::ZERO).unwrap());
@@ -259,7 +278,7 @@ mod tests {
         }
         store.remove("folder", b"a");
         log.save(&store).unwrap();
-        assert!(log.length < 20_000, "{}", log.length);
+        assert!(log.length < FIRST_RECORD as u64 + 20_000, "{}", log.length);
         let found = [b"a", b"b", b"c", b"d"].map(|it| open().1.get("folder", it));
         assert_eq!(found, [None, Some(old), Some(new), Some(old)].map(|it| it.map(Vec::from)));
     }

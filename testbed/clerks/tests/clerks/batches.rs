@@ -52,6 +52,25 @@ fn final_batches_that_no_node_has_stored_survive_a_power_cut_however_late_that_c
 }
 
 #[test]
+fn final_batches_that_no_node_has_stored_survive_the_loss_of_one_nodes_log_and_a_second_power_cut() {
+    let mut venue = running(56, 4, 4);
+    venue.hosts.iter_mut().for_each(|it| it.drops_blocks = true);
+    venue.run(500);
+    venue.orders_per_s = 0.0;
+    venue.run(1000);
+    assert!(venue.untaped(venue.now) > 50);
+    (0..4).for_each(|at| venue.cut_power(at));
+    venue.hosts[0].lose_log();
+    venue.hosts.iter_mut().for_each(|it| it.is_deaf = true);
+    venue.start_all();
+    venue.run(25_000);
+    (0..4).for_each(|at| venue.cut_power(at));
+    venue.hosts.iter_mut().for_each(|it| it.drops_blocks = false);
+    venue.start_all();
+    assert_live(&mut venue, 10_000);
+}
+
+#[test]
 fn a_clerk_writes_little_of_what_its_nodes_log_has() {
     let mut venue = running(55, 4, 4);
     venue.orders_per_s = 6000.0;
