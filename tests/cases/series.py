@@ -58,7 +58,8 @@ def configure(n):
     Path(f"{n}.log").symlink_to(options.out / f"{n}.log")
     Path(f"{n}.toml").write_text(
         f'version = 1\nkey_file = "{n}.key"\nvenue_file = "venue{n}.toml"\ndata_dir = "data{n}"\n'
-        f'[api]\nlisten = ["unix:/run/w/{n}.sock"]\n[log]\nretention_mib = {options.mib if n > 1 else 1024}\n'
+        f'[api]\nlisten = ["unix:/run/w/{n}.sock", "127.0.0.1:{clients.port(n)}"]\n'
+        f"[log]\nretention_mib = {options.mib if n > 1 else 1024}\n"
     )
     return "add", f"n{n}", f"127.0.1.{n}:7400", ec("keygen", f"{n}.key")
 
@@ -254,6 +255,10 @@ def main():
     spawn(clients.writer, "writer", False), spawn(clients.writer, "writer-standby", True)
     [spawn(clients.subscriber, f"subscriber{n}", n) for n in FIRM]
     spawn(clients.subscriber, "roamer"), spawn(clients.subscriber, "sleeper", None, 120)
+    some = "trader2/", "trader4/", "trader-of", "writer"
+    spawn(clients.subscriber, "roamer-of-some", None, 10, False, some)
+    spawn(clients.bookmarked, "bookmark-of-three", (3, 2, 1)), spawn(clients.bookmarked, "bookmark", None, 60)
+    spawn(clients.bookmarked, "bookmark-of-some", None, 10, some)
     [spawn(clients.tape_reader, f"tape{homes[0]}", homes) for homes in ([1], [2], members[::-1])]
 
     kinds, stop_at = options.steps.split(",") if options.steps else list(STEPS), time.time() + options.seconds

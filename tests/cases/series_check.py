@@ -28,7 +28,8 @@ class Check:
         for it in self.rows(*EVENTS):
             streams[it["who"]].append(it)
         self.holders = {(it["publisher"], it["roster"]) for it in streams["replay1"] if "roster" in it}
-        [self.check_subscriber(*it) for it in streams.items()]
+        self.prefixes = {it["who"]: tuple(it["prefixes"]) for it in self.rows("selected")}
+        [self.check_subscriber(who, streams[who]) for who in streams.keys() | self.prefixes.keys()]
         for kind, promise in {"crash": "NoCrash", "stall": "Recovery", "barred": "Innocence"}.items():
             self.hold(promise, not self.rows(kind), self.rows(kind))
 
@@ -99,10 +100,13 @@ class Check:
 
     def check_subscriber(self, who, events):
         nexts, standing, seen, gaps, holders = {}, set(), set(), [], set()
+        prefixes = self.prefixes.get(who)
         for it in events:
             kind, publisher = it["kind"], it["publisher"]
             if kind == "Order":
-                self.hold("InSequence", nexts.get(publisher, it["sequence"]) == it["sequence"], it)
+                skipped = it["sequence"] - nexts.get(publisher, it["sequence"])
+                self.hold("InSequence", skipped >= 0 if prefixes else skipped == 0, it)
+                self.hold("Selected", it["label"].startswith(prefixes or ""), it)
                 self.hold("Once", not it["label"] or it["repeat"] == (it["label"] in seen), it)
                 self.hold("Unaltered", not it["label"] or it["label"] in self.sent, it)
                 first = self.meanings.setdefault(place(it), it)
@@ -127,7 +131,8 @@ class Check:
             newest = max((it["instant"] for it in self.orders if covers(gap, *place(it))), default=0)
             self.hold("Retention", (age := gap["at"] - newest / 1e9) > LEAST_RETENTION_S, gap, age)
         if self.is_whole:
-            for order in standing | self.taped.keys():
+            due = {order for order, it in self.taped.items() if it["label"].startswith(prefixes or "")}
+            for order in standing | due:
                 is_told = order in standing or any(covers(gap, *order) for gap in gaps)
                 self.hold("Agreement", is_told and order in self.taped, who, self.meanings[order], is_told)
             for holder in self.holders:
@@ -195,6 +200,7 @@ def plant(text):
         "InSequence": lambda it: it.record.remove(shown(it)),
         "Agreement": lambda it: it.record.remove(shown(it)),
         "Unaltered": lambda it: shown(it).update(label="other"),
+        "Selected": lambda it: row(it, "Order", who="bookmark-of-some").update(label="other"),
         "Numbers": lambda it: shown(it).update(id=0),
         "Once": lambda it: follow(it, "Order"),
         "NeverWithdrawn": lambda it: follow(it, "Abandoned"),

@@ -3,17 +3,25 @@
 import itertools
 import json
 import random
+import subprocess
 import threading
 import time
 import traceback
 import zlib
 from contextlib import suppress
+from pathlib import Path
 
 import evencast
 
 record, members, threads = [], [], []
 quiet, over = threading.Event(), threading.Event()
 FIRM = (1, 2, 3)
+VISIT = (
+    "node",
+    "--no-warnings",
+    "--experimental-websocket",
+    Path(__file__).resolve().with_name("series_subscriber.mjs"),
+)
 
 
 def note(kind, **fields):
@@ -33,6 +41,10 @@ def spawn(client, name, *arguments):
 
 def endpoints(*some):
     return [f"unix:/run/w/{n}.sock" for n in some]
+
+
+def port(n):
+    return 7500 + n
 
 
 def label(data):
@@ -110,12 +122,13 @@ def order_of(it):
     return {**place, "id": it.id, "instant": it.instant_ns, "label": label(it.data)}
 
 
-def subscriber(name, home=None, longest_nap=0, until_live=False):
+def subscriber(name, home=None, longest_nap=0, until_live=False, prefixes=()):
     """With no home, it moves between nodes by its saved cursor."""
-    saved = "beginning"
+    saved, selected = "beginning", [it.encode() for it in prefixes]
+    note("selected", who=name, prefixes=prefixes)
     while not over.wait(0.05):
         n, move_at = home or random.choice(members), time.time() + random.uniform(0.1, 4)
-        with suppress(OSError), evencast.Subscriber(endpoints(n), start=saved) as reader:
+        with suppress(OSError), evencast.Subscriber(endpoints(n), start=saved, prefixes=selected) as reader:
             note("moved", who=name, node=n)
             while not over.is_set() and (home or quiet.is_set() and n in members or time.time() < move_at):
                 match it := reader.receive(0.2):
@@ -133,6 +146,45 @@ def subscriber(name, home=None, longest_nap=0, until_live=False):
                         return
             saved = json.loads(json.dumps(reader.save(brief=random.random() < 0.5)))
         quiet.wait(random.choice((0, 0, 0, random.uniform(0, longest_nap))))
+
+
+def bookmarked(name, homes=None, longest_nap=0, prefixes=()):
+    """The JavaScript subscriber, whose cursor the node keeps. With no homes, it moves by its bookmark."""
+    saved = "beginning"
+    note("selected", who=name, prefixes=prefixes)
+    while not over.wait(0.05):
+        some, seconds = homes or [random.choice(members)], 40 if homes else random.uniform(0.1, 4)
+        urls, pipe = [f"ws://127.0.0.1:{port(n)}" for n in some], subprocess.PIPE
+        note("moved", who=name, node=some)
+        with subprocess.Popen(VISIT, stdin=pipe, stdout=pipe, stderr=pipe, text=True) as visit:
+            json.dump({"urls": urls, "prefixes": prefixes, "start": saved, "seconds": seconds}, visit.stdin)
+            visit.stdin.close()
+            for it in map(json.loads, visit.stdout):
+                saved = it["text"] if it["type"] == "saved" else saved
+                note_event(name, it)
+            failure = visit.stderr.read()
+        assert visit.returncode == 0, failure
+        quiet.wait(random.choice((0, 0, 0, random.uniform(0, longest_nap))))
+
+
+def note_event(name, it):
+    source = {"who": name, "publisher": it.get("publisher")}
+    match it["type"]:
+        case "order":
+            numbers = {
+                "sequence": int(it["sequence"]),
+                "id": int(it["id"], 16),
+                "instant": int(it["instant_ns"]),
+            }
+            note("Order", **source, **numbers, repeat="repeat" in it, label=label(bytes.fromhex(it["bytes"])))
+        case "gap" | "abandoned" | "superseded":
+            note(it["type"].title(), **source, start=int(it["from"]), end=int(it["to"]))
+        case "restart":
+            note("Restart", **source, end=int(it["next"]))
+        case "key_replaced":
+            note("KeyReplaced", **source, roster=it["roster"])
+        case "fork" if it["equivocated"]:
+            note("barred", **source)
 
 
 def tape_reader(name, homes, last=None):

@@ -79,7 +79,7 @@ fn requests_that_a_trusted_provider_has_covered_need_no_questions() {
     assert!(venue.ok("venue list").contains("198.18.0.0/15"));
     assert!(venue.fails(&format!("{REQUESTS} 0.request sites.statement")).contains("nothing new"));
     enact(&venue, "unvouch 198.18.0.0/27 --last-link");
-    assert!(venue.fails(&format!("{REQUESTS} sites.statement")).contains("nothing new"));
+    assert!(venue.fails(&format!("{REQUESTS} sites.statement")).contains("nothing new; a statement counts"));
 }
 
 #[test]

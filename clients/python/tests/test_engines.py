@@ -99,6 +99,8 @@ def test_a_reader_starts_at_a_time_and_gets_only_its_markets() -> None:
                 with Tape(venue.unix(0), since_ns=since_ns) as later:
                     assert later.cursor == first
         since_ns = [it.time_ns for block in blocks for it in block.orders][1]
+        with pytest.raises(ValueError, match="whole nanoseconds"):
+            Tape(venue.unix(0), since_ns=float(since_ns))  # type: ignore[arg-type]
         with Tape(venue.unix(0), since_ns=since_ns, prefixes=[b"BTC ", b"SOL"]) as some:
             chosen = read_until(some, lambda it: it.number == blocks[-1].number)
             assert [it.data for block in chosen for it in block.orders] == [b"BTC 3", b"SOL 4"]

@@ -22,12 +22,16 @@ const KEPT_FOR_EACH: usize = 16;
 pub struct Streams {
     all: usize,
     by_sender: FxHashMap<Sender, usize>,
+    /// Of those, the readers whose input has ended. Only a failed write shows whether one has gone or still listens, so
+    /// they keep their places until their token needs them.
+    ended_by_sender: FxHashMap<Sender, usize>,
 }
 
 impl Streams {
     pub fn clear(&mut self) {
         self.all = 0;
         self.by_sender.clear();
+        self.ended_by_sender.clear();
     }
 
     pub fn add(&mut self, pass: &Pass) {
@@ -37,13 +41,26 @@ impl Streams {
         }
     }
 
+    pub fn add_ended(&mut self, pass: &Pass) {
+        if let Some(sender) = pass.sender {
+            *self.ended_by_sender.entry(sender).or_default() += 1;
+        }
+    }
+
+    /// Takes one stream from the holder of `pass`, if it has more than it may.
+    pub fn take_excess(&mut self, gate: &Gate, pass: &Pass) -> bool {
+        let Some((sender, most)) = gate.streamers().find(|it| Some(it.0) == pass.sender) else { return false };
+        self.by_sender.get_mut(&sender).filter(|open| **open > most).map(|open| *open -= 1).is_some()
+    }
+
     /// Whether the holder of `pass` may have one more, on `socket`.
     pub fn has_room(&self, gate: &Gate, pass: &Pass, socket: RawFd) -> bool {
         let open = |sender| self.by_sender.get(&sender).copied().unwrap_or(0);
+        let ended = |sender| self.ended_by_sender.get(&sender).copied().unwrap_or(0);
         let each = (MAX_STREAMS / 2 / gate.streamers().count().max(1)).clamp(1, KEPT_FOR_EACH);
         let unused = |(sender, most): (Sender, usize)| each.min(most).saturating_sub(open(sender));
         let kept = match gate.streamers().find(|it| Some(it.0) == pass.sender) {
-            Some((sender, most)) if open(sender) >= most => return false,
+            Some((sender, most)) if open(sender) >= most + ended(sender) => return false,
             Some(own) if unused(own) == 0 => gate.streamers().map(unused).sum(),
             _ => 0,
         };

@@ -269,7 +269,11 @@ impl Open {
         requests.check_none_is_spent(&self.chain, &roster)?;
         let Asked { changes, mut sites } = requests.asked_of(&roster)?;
         sites.extend(requests.stated_sites(&self.chain, &roster)?);
-        ensure!(!changes.is_empty() || !sites.is_empty(), "these requests ask for nothing new");
+        let hint = match statements.is_empty() {
+            true => "",
+            false => "; a statement counts only if it is of a later day than the roster's facts, so correct those with `evencast venue vouch`",
+        };
+        ensure!(!changes.is_empty() || !sites.is_empty(), "these requests ask for nothing new{hint}");
         let listings = listings(sites, &Stated::among(&statements, &start), &roster, probes)?;
         self.changes.extend(changes.into_iter().chain(listings));
         self.statements.extend(statements);

@@ -317,8 +317,9 @@ pub fn remember_signing(
     // A line end may have been lost, so an entry counts wherever it stands.
     ensure!(
         instead || signed.rfind(&place).is_none_or(|last| signed[last..].starts_with(&line)),
-        "this key has signed another roster {number}, and two would split the venue; have that one signed and submitted \
-         first, which for an admission takes no further review. Only if it can never be submitted, pass --instead"
+        "this key has signed another roster {number}, and two would split the venue. If that one has been submitted, \
+         get a fresh venue file from `evencast venue export`, and sign again. If not, have it signed and submitted first, \
+         which for an admission takes no further review. Only if it can never be submitted, pass --instead"
     );
     let length_before = file.metadata().with_context(context)?.len();
     let mut append = || {

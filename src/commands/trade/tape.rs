@@ -37,7 +37,7 @@ pub struct Args {
     /// Start with this block [default: the next one]
     #[arg(long, value_name = "BLOCK")]
     from: Option<u64>,
-    /// Start with the block that covers this time, such as 2027-01-31T09:00Z
+    /// Start with the block that covers this time, such as 2027-01-31T09:00Z, or with the next if that is yet to come
     #[arg(long, value_name = "TIME", conflicts_with = "from")]
     since: Option<jiff::Timestamp>,
     /// Show only the orders that begin with this. It may be repeated

@@ -46,8 +46,9 @@ class Tape:
     ) -> None:
         if start is not None and not 0 <= start < 2**64:
             raise ValueError(f"start is a block's number, not {start!r}")
-        if since_ns is not None and (start is not None or not 0 <= since_ns < 2**63):
-            raise ValueError("since_ns is nanoseconds since 1970, and takes the place of start")
+        is_a_time = isinstance(since_ns, int) and 0 <= since_ns < 2**63
+        if since_ns is not None and (start is not None or not is_a_time):
+            raise ValueError("since_ns is whole nanoseconds since 1970, and takes the place of start")
         self._prefixes = _wire.checked_prefixes(prefixes)
         self._nodes = Nodes(Target(endpoint, credential, silence_limit_s, ca_file), takes_archives=True)
         self._idle_beats = 0

@@ -136,6 +136,8 @@ class Closed:
         detail = f"the node closed the connection: {self.reason}"
         if self.reason == "forbidden":
             detail += " (the token lacks a scope, or the writer's name is not among its `writers`)"
+        if self.reason == "full":
+            detail += " (the node, or this token, has all the connections that it may)"
         may_pass = self.reason in ("slow_reader", "shutting_down", "full")
         return (ConnectionError if may_pass else Rejected)(detail)
 

@@ -157,6 +157,13 @@ impl Connection {
         if self.is_streaming() {
             streams.add(&self.pass);
         }
+        if self.may_have_gone() {
+            streams.add_ended(&self.pass);
+        }
+    }
+
+    fn may_have_gone(&self) -> bool {
+        self.is_streaming() && self.input == Input::Ended && self.acks.open_orders() == 0
     }
 
     pub fn socket(&self) -> RawFd {
@@ -219,6 +226,9 @@ impl Connection {
         }
         let mut has_more = self.take_input(context)?;
         self.check_rights(context);
+        if self.may_have_gone() && context.streams.take_excess(&context.gate, &self.pass) {
+            self.close(CloseReason::Full, context);
+        }
         let mut was_full = self.is_subscribing;
         self.take_back_feeds(context);
         if self.phase == Phase::Streaming {

@@ -1,6 +1,6 @@
 //! What each token may take of a node: writers' names, connections and orders.
 
-use evencast_client::{CloseReason, Connection, Error, Message, OrderId, Refusal, Request, Terms};
+use evencast_client::{CloseReason, Connection, Error, Message, OrderId, Refusal, Request, Start, Subscriber, Terms};
 use evencast_config::{Scope, Token, TokenHash, TokenLimits};
 use evencast_types::{Act, Conditions, WriterTag};
 
@@ -89,6 +89,17 @@ async fn no_token_can_take_the_connections_that_are_kept_for_the_others() {
             open.push(connect(&rig, token).await.unwrap());
         }
         assert!(matches!(connect(&rig, token).await, Err(Error::Closed(CloseReason::Full))), "{token}");
+    }
+}
+
+#[tokio::test]
+async fn a_reader_that_has_left_gives_up_its_tokens_connection_at_once() {
+    let rig = rig(&[("bot", Scope::Read, TokenLimits { connections: Some(1), ..TokenLimits::default() })]);
+    let target = rig.target.clone().with_credential("bot");
+    // A heartbeat would free the place twice a second.
+    for _ in 0..20 {
+        let _subscriber = Subscriber::connect(target.clone(), Start::Now).await.unwrap();
+        assert!(matches!(connect(&rig, "bot").await, Err(Error::Closed(CloseReason::Full))));
     }
 }
 
