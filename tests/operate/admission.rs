@@ -187,6 +187,21 @@ fn an_admission_without_a_statement_holds_up_no_revocation() {
 }
 
 #[test]
+fn a_change_that_admits_nobody_does_not_stop_a_revocation_from_being_proposed() {
+    for (step, signers) in [("approve", ["s1", "s3"]), ("sign", ["s2", "s3"])] {
+        let venue = founded();
+        venue.ok("venue vouch 127.0.0.0/24 --last-link-us 0");
+        venue.ok(&format!("venue {step} --key s1.key --provider-asked"));
+        let key = venue.ok("keygen new.key");
+        assert!(venue.ok(&format!("venue revoke b {key}")).contains("wrote revocation.toml"));
+        for signer in signers {
+            venue.ok(&format!("venue sign revocation.toml --key {signer}.key"));
+        }
+        assert!(venue.ok("venue submit revocation.toml").contains("roster 2"));
+    }
+}
+
+#[test]
 fn any_signer_can_finish_an_approved_admission_without_asking_the_provider() {
     let venue = founded();
     venue.ok(&format!("venue add d 198.18.0.7:7004 {}", venue.ok("keygen d.key")));

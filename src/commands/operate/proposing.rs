@@ -21,7 +21,7 @@ use super::review::Stated;
 use super::signing::describe;
 use super::text::{counted, plain, print};
 
-/// Where a revocation goes, so that it need not wait for the review of an admission.
+/// Where a revocation goes, so that it need not wait for the review of another proposal.
 const REVOCATION: &str = "revocation.toml";
 
 #[derive(clap::Subcommand)]
@@ -69,7 +69,7 @@ impl Proposed {
             (Self::Founding, _) | (_, None) => files.chain()?,
             (_, Some(chain)) => chain,
         };
-        let is_urgent = matches!(self, Self::Edit(Edit::Revoke { .. })) && holds_an_admission(out, &chain)?;
+        let is_urgent = matches!(self, Self::Edit(Edit::Revoke { .. })) && is_under_review(out, &chain)?;
         let out = &if is_urgent { out.with_file_name(REVOCATION) } else { out.into() };
         self.added_to(Open::read(chain, out)?)?.0.write(out)
     }
@@ -100,14 +100,15 @@ impl Proposed {
     }
 }
 
-/// Whether the file proposes to admit members to a venue that runs.
-fn holds_an_admission(file: &Path, chain: &Chain) -> anyhow::Result<bool> {
+/// Whether the file has a proposal for a running venue that admits members, or that has begun its way round the signers.
+fn is_under_review(file: &Path, chain: &Chain) -> anyhow::Result<bool> {
     let mut chain = chain.clone();
-    let open = file.exists().then(|| Proposal::read(file, &mut chain)).transpose()?.map(|it| it.amendment);
-    Ok(!chain.is_draft()
-        && open.is_some_and(|it| {
-            it.number > chain.number() && it.change.iter().any(|it| matches!(it, Change::Admit { .. }))
-        }))
+    let open = file.exists().then(|| Proposal::read(file, &mut chain)).transpose()?;
+    let is_slow = |it: &Proposal| {
+        super::signing::admits(&it.amendment)
+            || !(it.statements.is_empty() && it.approvals.is_empty() && it.amendment.signed.is_empty())
+    };
+    Ok(!chain.is_draft() && open.is_some_and(|it| it.amendment.number > chain.number() && is_slow(&it)))
 }
 
 impl Open {
