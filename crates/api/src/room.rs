@@ -49,7 +49,9 @@ impl Streams {
 
     /// Takes one stream from the holder of `pass`, if it has more than it may.
     pub fn take_excess(&mut self, gate: &Gate, pass: &Pass) -> bool {
-        let Some((sender, most)) = gate.streamers().find(|it| Some(it.0) == pass.sender) else { return false };
+        let Some((sender, most)) = gate.streamers().find(|it| Some(it.0) == pass.sender) else {
+            return false;
+        };
         self.by_sender.get_mut(&sender).filter(|open| **open > most).map(|open| *open -= 1).is_some()
     }
 

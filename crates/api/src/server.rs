@@ -179,7 +179,7 @@ impl Server {
         for event in events.iter() {
             self.may_accept |= event.token() == LISTENER;
             if let Some(connection) = self.connections.get(&event.token().0) {
-                lock(connection).handle_readiness(event);
+                lock(connection).handle_readiness(event, &mut self.context.streams);
             }
         }
     }
@@ -188,7 +188,6 @@ impl Server {
     fn turn(&mut self) -> bool {
         self.hear_core();
         self.follow_access();
-        let mut is_busy = self.may_accept && self.accept();
         let context = &mut self.context;
         context.clocks = (context.venue_clock)();
         if context.steps.has_gone_back(context.now, context.clocks.wall, Instant::now()) {
@@ -217,7 +216,7 @@ impl Server {
         if (is_tick || has_grown && context.writer_facts.expects_change()) && context.tape.is_open() {
             context.writer_facts.follow(&context.tape);
         }
-        is_busy |= context.outcomes.take_turn(context.marks.confirmed);
+        let mut is_busy = context.outcomes.take_turn(context.marks.confirmed);
         context.handshake_time = HANDSHAKE_TIME;
         self.counted.clear();
         self.connections.retain(|_, connection| {
@@ -233,6 +232,8 @@ impl Server {
         });
         std::mem::swap(&mut context.streams, &mut self.counted);
         self.tell_core();
+        // A wait comes before a new connection's first turn, and shows whether its client has just closed another.
+        is_busy |= self.may_accept && self.accept();
         self.context.silences.listen(self.context.now, false);
         is_busy |= self.context.old_orders.take_turn(self.context.now);
         // While the list changes, the core and the writers can each leave a subscriber to the other.

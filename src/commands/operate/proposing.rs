@@ -272,7 +272,9 @@ impl Open {
         sites.extend(requests.stated_sites(&self.chain, &roster)?);
         let hint = match statements.is_empty() {
             true => "",
-            false => "; a statement counts only if it is of a later day than the roster's facts, so correct those with `evencast venue vouch`",
+            false => {
+                "; a statement counts only if it is of a later day than the roster's facts, so correct those with `evencast venue vouch`"
+            }
         };
         ensure!(!changes.is_empty() || !sites.is_empty(), "these requests ask for nothing new{hint}");
         let listings = listings(sites, &Stated::among(&statements, &start), &roster, probes)?;

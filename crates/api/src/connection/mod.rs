@@ -21,6 +21,7 @@ use crate::context::Context;
 use crate::counters::Tally;
 use crate::http;
 use crate::mail::{Answer, Query, Question};
+use crate::room::Streams;
 use crate::socket::Stream;
 use crate::steady::SteadyClock;
 use crate::subscription::Subscription;
@@ -153,7 +154,7 @@ impl Connection {
         self.phase == Phase::Streaming
     }
 
-    pub fn count_in(&self, streams: &mut crate::room::Streams) {
+    pub fn count_in(&self, streams: &mut Streams) {
         if self.is_streaming() {
             streams.add(&self.pass);
         }
@@ -163,7 +164,9 @@ impl Connection {
     }
 
     fn may_have_gone(&self) -> bool {
-        self.is_streaming() && self.input == Input::Ended && self.acks.open_orders() == 0
+        self.is_streaming()
+            && matches!(self.input, Input::Closing | Input::Ended)
+            && self.acks.open_orders() == 0
     }
 
     pub fn socket(&self) -> RawFd {
@@ -258,9 +261,14 @@ impl Connection {
         self.acks.release(context.marks, &mut context.outcomes, |message| self.wire.send(&message))
     }
 
-    pub fn handle_readiness(&mut self, event: &mio::event::Event) {
+    pub fn handle_readiness(&mut self, event: &mio::event::Event, streams: &mut Streams) {
         if (event.is_read_closed() || event.is_error()) && self.input != Input::Ended {
+            let was_counted = self.may_have_gone();
             self.input = Input::Closing;
+            // The client's next connection can ask for this one's place in the coming turn.
+            if self.may_have_gone() && !was_counted {
+                streams.add_ended(&self.pass);
+            }
         } else if event.is_readable() && self.input == Input::Empty {
             self.input = Input::Ready;
         }

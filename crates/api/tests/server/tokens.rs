@@ -1,6 +1,8 @@
 //! What each token may take of a node: writers' names, connections and orders.
 
-use evencast_client::{CloseReason, Connection, Error, Message, OrderId, Refusal, Request, Start, Subscriber, Terms};
+use evencast_client::{
+    CloseReason, Connection, Error, Message, OrderId, Refusal, Request, Start, Subscriber, Terms,
+};
 use evencast_config::{Scope, Token, TokenHash, TokenLimits};
 use evencast_types::{Act, Conditions, WriterTag};
 
