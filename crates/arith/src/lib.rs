@@ -1,15 +1,13 @@
-//! Short cuts in the three steps that a node does most: checking a signature, coding shards and sealing
-//! datagrams. No library offers them without build flags. Only the last works on secrets.
+//! Short cuts in arithmetic on public values, for the two steps that a node does most: checking a
+//! signature and coding shards. No library offers them without build flags.
 //!
 //! Each is tested against the library that it stands in for. Unsafe code only calls what the processor
-//! has been seen to run, loads and stores slices, wipes a key, and has one product in assembly.
+//! has been seen to run, loads, stores and prefetches slices, and has one product in assembly.
 #![allow(unsafe_code)]
 
 mod bytes;
 mod comb;
 mod field;
-#[cfg(target_arch = "x86_64")]
-mod gcm;
 mod inverse;
 #[cfg(target_arch = "x86_64")]
 mod lanes;
@@ -19,8 +17,6 @@ mod plain;
 mod words;
 
 pub use bytes::add_products;
-#[cfg(target_arch = "x86_64")]
-pub use gcm::Gcm;
 pub use multiples::Multiples;
 
 /// Begins to load `value` into the cache, and does not wait for it.

@@ -1,11 +1,11 @@
 //! Keys, signatures and sealing.
 
-mod cipher;
 mod comb;
 mod noise;
 #[cfg(test)]
 mod vectors;
 
+use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes};
 use evencast_types::{PublicKey, Roster};
@@ -91,7 +91,7 @@ pub trait Suite: Send + Sync + 'static {
 pub struct Production;
 
 impl Suite for Production {
-    type Cipher = Arc<cipher::Cipher>;
+    type Cipher = Arc<LessSafeKey>;
     type Initiator = snow::HandshakeState;
 
     fn agree(mine: &SecretKey, theirs: &PublicKey) -> Option<[u8; 32]> {
@@ -115,15 +115,18 @@ impl Suite for Production {
     }
 
     fn cipher(key: &[u8; 16]) -> Self::Cipher {
-        Arc::new(cipher::Cipher::new(key))
+        Arc::new(LessSafeKey::new(UnboundKey::new(&AES_128_GCM, key).expect("the key is 16 bytes")))
     }
 
     fn seal(cipher: &Self::Cipher, nonce: [u8; 12], header: &[u8], text: &mut [u8]) -> Tag {
-        cipher.seal(nonce, header, text)
+        let tag = cipher
+            .seal_in_place_separate_tag(Nonce::assume_unique_for_key(nonce), Aad::from(header), text)
+            .expect("a batch is far below the cipher's limit");
+        tag.as_ref().try_into().expect("a GCM tag is 16 bytes")
     }
 
     fn open(cipher: &Self::Cipher, nonce: [u8; 12], header: &[u8], sealed: &mut [u8]) -> bool {
-        cipher.open(nonce, header, sealed)
+        cipher.open_in_place(Nonce::assume_unique_for_key(nonce), Aad::from(header), sealed).is_ok()
     }
 
     fn sign(key: &SecretKey, digest: &Hash) -> Signature {
@@ -135,7 +138,7 @@ impl Suite for Production {
     }
 
     fn read_ahead(cipher: &Self::Cipher) {
-        evencast_arith::read_ahead(&**cipher);
+        std::hint::black_box(cipher.algorithm());
     }
 
     fn follow_roster(roster: &Roster) {

@@ -13,7 +13,7 @@ use crate::wire::{Datagram, Frame, Lane, WIRE_VERSION, seal};
 
 /// Each peer's session key, with that session's generation. Clones share them, until the core changes one.
 ///
-/// A key is made ready anew for each datagram. That takes 0.1 us, and loading a cold one that is ready takes 0.6.
+/// A key is made ready anew for each datagram. That takes 0.2 us, and loading a cold one that is ready takes 1.2.
 #[derive(Clone, Default)]
 pub struct Keyring(Arc<Vec<Option<(u32, SessionKey)>>>);
 
