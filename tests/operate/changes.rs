@@ -160,7 +160,14 @@ async fn follow(target: Target, seen: Streams) {
 }
 
 fn assert_rolling_restart_loses_nothing(signal: &str) {
-    let mut venue = Venue::started(&NAMES);
+    assert_trade_outlasts(Venue::started(&NAMES), |venue, name| {
+        venue.stop(name, signal);
+        venue.start(name);
+    });
+}
+
+/// Each node is disturbed in turn, while all four trade.
+fn assert_trade_outlasts(mut venue: Venue, disturb: impl Fn(&mut Venue, &str) + Sync) -> Venue {
     let (stop, confirmed) = (Arc::new(AtomicBool::new(false)), Streams::default());
     let seen = NAMES.map(|_| Streams::default());
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
@@ -179,8 +186,7 @@ fn assert_rolling_restart_loses_nothing(signal: &str) {
     let operate = || {
         for name in NAMES {
             wait_for_trade_everywhere();
-            venue.stop(name, signal);
-            venue.start(name);
+            disturb(&mut venue, name);
             venue.wait_until_recovered(name);
         }
         wait_for_trade_everywhere();
@@ -207,6 +213,32 @@ fn assert_rolling_restart_loses_nothing(signal: &str) {
             "the subscriber at {name} saw other orders than were confirmed"
         );
     }
+    venue
+}
+
+/// A venue this small has no helper threads unless it asks for several senders, and only a backlog wakes them.
+#[test]
+fn helper_threads_lose_and_spoil_nothing_of_the_backlog_after_a_pause() {
+    let mut venue = Venue::new(&NAMES);
+    for name in NAMES {
+        venue.shell(&format!("echo 'threads = 4' >> {name}.toml"));
+        venue.start(name);
+    }
+    NAMES.iter().for_each(|name| venue.wait_until_healthy(name));
+    let mut venue = assert_trade_outlasts(venue, |venue, name| {
+        venue.signal(name, "STOP");
+        std::thread::sleep(Duration::from_millis(700));
+        venue.signal(name, "CONT");
+        wait_until(|| venue.has_thread(name, "evencast-help"));
+    });
+    // Repair would hide what a helper had spoilt, but these would not.
+    for name in NAMES {
+        let counters = &venue.status(name)["totals"]["protocol"];
+        for cause in ["malformed", "forged", "bad_signature"] {
+            assert_eq!(counters[format!("dropped_{cause}")], 0, "{name}: {cause}");
+        }
+    }
+    NAMES.iter().for_each(|name| venue.stop(name, "TERM"));
 }
 
 #[test]

@@ -154,6 +154,11 @@ impl Venue {
         self.shell(&format!("kill -{signal} {}", self.nodes[name].id()));
     }
 
+    pub fn has_thread(&self, name: &str, thread: &str) -> bool {
+        let mut tasks = fs::read_dir(format!("/proc/{}/task", self.nodes[name].id())).unwrap().flatten();
+        tasks.any(|task| fs::read_to_string(task.path().join("comm")).is_ok_and(|it| it.trim_end() == thread))
+    }
+
     pub fn stop(&mut self, name: &str, signal: &str) {
         self.signal(name, signal);
         let status = self.wait_for_exit(name);
