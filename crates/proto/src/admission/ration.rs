@@ -40,9 +40,8 @@ const RECENT: Duration = Duration::from_millis(100);
 const SAFE_PART: f32 = 0.5;
 /// By then an honest publisher has heard of its ration, and keeps to it.
 const HEEDED_AFTER: Duration = Duration::from_secs(1);
-/// One that then still sends this many times an even part of the flow, while its batches wait this long, flouts it.
+/// One that then still sends this many times an even part of the flow, while its batches wait, flouts it.
 const MOST_PARTS: f32 = 3.0;
-const FLOUTED_WAIT: Duration = TARGET_WAIT.saturating_mul(2);
 /// Holding it back ends the strain, and so the ration. It must not get its place back for that.
 const REMEMBERED: Duration = Duration::from_secs(10);
 const KEPT_AT_ONSET: f32 = 0.2;
@@ -176,7 +175,7 @@ impl Rationer {
             let wait = Duration::from_micros(flow.wait_us.into());
             if flow.work_us / self.span <= self.shares.part(publisher, most) {
                 flow.flouts_until = Instant::ZERO;
-            } else if is_heeded && wait > FLOUTED_WAIT || now < flow.flouts_until && wait > TARGET_WAIT {
+            } else if wait > TARGET_WAIT && (is_heeded || now < flow.flouts_until) {
                 (flow.flouts_until, self.flouted_until) = (now + REMEMBERED, now + REMEMBERED);
             }
         }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use evencast_types::{Instant, NodeId, Now};
+use evencast_types::{Arrival, Instant, NodeId, Now};
 
 use super::Core;
 use super::opening::Start;
@@ -125,6 +125,9 @@ impl<S: Suite, L: Store> Core<S, L> {
                     streams.debug_check(publisher);
                     if let Some(arrival) = arrival {
                         self.fairness.misses.handle_batch(now, publisher, arrival);
+                    }
+                    if arrival == Some(Arrival::Repaired) {
+                        self.neighbours.handle_loss(now);
                     }
                     self.assessor.handle_advance(context, publisher);
                     if self.leases.handle_advance(now, publisher, timed) {

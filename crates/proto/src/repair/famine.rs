@@ -32,6 +32,10 @@ impl Famine {
         self.is_suspected = true;
     }
 
+    pub fn is_suspected(&self) -> bool {
+        self.is_suspected
+    }
+
     pub fn is_on(&self) -> bool {
         self.is_on
     }

@@ -1,7 +1,7 @@
 //! Fetches what this node lacks, from whoever is nearest and will give it.
 //!
-//! Each chain with something missing has a `want`. It is `live` repair while a copy has just been lost, and
-//! `catch_up` when much is missing. That goes forwards by signatures, or back by hashes from a place on the tape where
+//! Each chain with something missing has a `want`. It is `live` repair while a copy has just been lost, unless its
+//! copies are all `withheld`, and `catch_up` when much is missing. That goes forwards by signatures, or back by hashes from a place on the tape where
 //! signatures show nothing. A `search` finds who still holds a hole, before it is given up. `backfill` fetches by hash
 //! what lies behind a chain's head: damage, and what a subscriber would miss.
 
@@ -22,6 +22,7 @@ mod serve;
 mod spacer;
 mod spacing;
 mod want;
+mod withheld;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap};
@@ -45,6 +46,7 @@ use claims::Trust;
 use lag::Lag;
 pub(crate) use serve::{ServeOrder, Server};
 use want::{Room, Want};
+use withheld::Withheld;
 
 /// What all sources together may send at once, and twice that for live repair. It is well under a socket's
 /// buffer, so that catching up does not push out timed copies.
@@ -61,6 +63,7 @@ pub(crate) struct Repair {
     holding_up_start: usize,
     trust: Trust,
     lag: Lag,
+    withheld: Withheld,
     pub backfill: Backfill,
     /// The chains that lack final batches, and may well get them soon.
     behind_tape: BTreeSet<NodeId>,
@@ -173,7 +176,9 @@ impl Repair {
     }
 
     fn wake_if_idle(&mut self, due: Instant, publisher: NodeId) {
-        if self.wants.get(&publisher).is_some_and(|want| want.is_idle() && due < want.due) {
+        let Some(want) = self.wants.get(&publisher).filter(|want| want.is_idle()) else { return };
+        let due = want.booked.map_or(due, |at| at.max(due));
+        if due < want.due {
             self.wake(due, publisher);
         }
     }
@@ -261,7 +266,10 @@ impl Repair {
         {
             return Some(now.mono + DRAIN_EVERY);
         }
-        want.review(now.mono, context, streams, publisher, neighbours, &mut self.trust);
+        if let Some(before) = want.review(now.mono, context, streams, publisher, neighbours, &mut self.trust)
+        {
+            self.withheld.handle_round(publisher, before, streams.head(publisher).end);
+        }
         let (head, is_hopeless) =
             (streams.head(publisher).end, want.is_hopeless(now.mono, context, streams, publisher));
         if is_hopeless || want.claims.at_start(head) == 0 {
@@ -279,6 +287,17 @@ impl Repair {
         let is_met = !want.is_behind_tape && want.claims.is_empty() && !streams.has_waiting(publisher);
         if is_met || streams.has_ended(publisher) {
             return None;
+        }
+
+        // A batch that waits, or a key without its body, is a copy that did come.
+        let has_copy = streams.has_waiting(publisher) || want.famine.is_suspected();
+        if want.is_live() && !has_copy && self.withheld.has(publisher, head) {
+            let at = *want.booked.get_or_insert_with(|| self.withheld.book(now.mono));
+            if now.mono < at {
+                return Some(at);
+            }
+        } else {
+            want.booked = None;
         }
 
         // Others' claims can fill the room, so a live repair never waits for it.

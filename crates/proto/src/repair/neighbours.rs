@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use evencast_types::{Instant, NodeId};
 use smallvec::SmallVec;
 
@@ -21,6 +22,10 @@ const FOLLOW_LIFE: Duration = Duration::from_millis(3500);
 const FEEDER_PATIENCE: Duration = Duration::from_millis(250);
 /// No peer is given a batch before its embargo ends, so an earlier digest would only be one more.
 const DIGEST_AFTER: Duration = DIGEST_EVERY.saturating_sub(Duration::from_millis(1));
+/// A node that has lost no copy for the first span asks for its digests the second apart. Each would otherwise wake it
+/// for nothing, and in a small venue, where copies go twice, hardly any is lost.
+const CALM_AFTER: Duration = Duration::from_secs(4);
+const CALM_REST: Duration = Duration::from_millis(32);
 const SHUN_FOR: Duration = Duration::from_secs(20);
 
 struct Feeder {
@@ -33,9 +38,11 @@ struct Feeder {
 struct Follower {
     id: NodeId,
     until: Instant,
-    /// It is behind, and is spared the digests that come this soon after one.
+    /// It is behind or calm, and gets no digest this soon after one.
     rest: Duration,
     told: Instant,
+    /// The chains that have moved meanwhile.
+    untold: Vec<NodeId>,
 }
 
 pub(crate) struct Neighbours {
@@ -52,6 +59,7 @@ pub(crate) struct Neighbours {
     /// No digest goes sooner.
     rest_until: Instant,
     next_follow: Instant,
+    calm_from: Instant,
 }
 
 impl Neighbours {
@@ -66,6 +74,7 @@ impl Neighbours {
             moved_at: Instant::ZERO,
             rest_until: Instant::ZERO,
             next_follow: now + FOLLOW_EVERY / 2,
+            calm_from: now + CALM_AFTER,
         }
     }
 
@@ -105,9 +114,16 @@ impl Neighbours {
     }
 
     pub fn handle_follow(&mut self, now: Instant, context: &mut Context, peer: NodeId, rest_ms: u8) {
-        self.followers.retain(|it| it.id != peer && now < it.until);
+        let untold = self.followers.extract_if(.., |it| it.id == peer).flat_map(|it| it.untold).collect();
+        self.followers.retain(|it| now < it.until);
         let rest = Duration::from_millis(rest_ms.into());
-        self.followers.push(Follower { id: peer, until: now + FOLLOW_LIFE, rest, told: Instant::ZERO });
+        self.followers.push(Follower {
+            id: peer,
+            until: now + FOLLOW_LIFE,
+            rest,
+            told: Instant::ZERO,
+            untold,
+        });
         if self.followers.len() > MAX_FOLLOWERS {
             self.followers.sort_by_cached_key(|follower| rank(context, follower.id));
             self.followers.pop();
@@ -139,6 +155,13 @@ impl Neighbours {
         }
     }
 
+    /// A batch has come by repair, so more may be lost.
+    pub fn handle_loss(&mut self, now: Instant) {
+        if now >= std::mem::replace(&mut self.calm_from, now + CALM_AFTER) {
+            self.next_follow = self.next_follow.min(now);
+        }
+    }
+
     pub fn name_due<L: Store>(&mut self, now: Instant, streams: &mut Streams<L>) {
         let has_followers = !self.followers.is_empty();
         if self.moved.is_empty() {
@@ -149,7 +172,10 @@ impl Neighbours {
 
     fn next_digest<L: Store>(&self, streams: &Streams<L>) -> Instant {
         let news = if self.moved.is_empty() { streams.embargo.next_naming() } else { self.moved_at };
-        (news + DIGEST_AFTER).max(self.rest_until)
+        let due = |it: &Follower| {
+            (it.told + it.rest).max(if it.untold.is_empty() { news + DIGEST_AFTER } else { Instant::ZERO })
+        };
+        self.followers.iter().map(due).min().unwrap_or(news + DIGEST_AFTER).max(self.rest_until)
     }
 
     pub fn timeout<L: Store>(&self, streams: &Streams<L>) -> Instant {
@@ -186,16 +212,31 @@ impl Neighbours {
         self.followers.retain(|follower| now < follower.until);
         self.moved.sort_unstable();
         self.moved.dedup();
-        for publishers in self.moved.chunks(DIGEST_HEADS) {
-            let heads = publishers
-                .iter()
-                .map(|&publisher| Head { publisher, end: streams.named(publisher) })
-                .collect();
-            let rested = self.followers.iter().filter(|it| now >= it.told + it.rest);
-            context.send_to_all(rested.map(|it| it.id), &Frame::Digest { heads });
+        let digests = |publishers: &[NodeId]| -> SmallVec<[Bytes; 1]> {
+            let head = |&publisher: &NodeId| Head { publisher, end: streams.named(publisher) };
+            let digest =
+                |some: &[NodeId]| Frame::Digest { heads: some.iter().map(head).collect() }.to_bytes();
+            publishers.chunks(DIGEST_HEADS).map(digest).collect()
+        };
+        let mut shared = None;
+        for Follower { id, rest, told, untold, .. } in &mut self.followers {
+            if now < *told + *rest {
+                untold.extend(&self.moved);
+                continue;
+            }
+            let frames = if untold.is_empty() {
+                shared.get_or_insert_with(|| digests(&self.moved)).clone()
+            } else {
+                untold.extend(&self.moved);
+                untold.sort_unstable();
+                untold.dedup();
+                digests(&std::mem::take(untold))
+            };
+            for frame in frames {
+                context.send_frames([*id], &frame);
+                *told = now;
+            }
         }
-        let is_told = |it: &&mut Follower| !self.moved.is_empty() && now >= it.told + it.rest;
-        self.followers.iter_mut().filter(is_told).for_each(|it| it.told = now);
         self.moved.clear();
     }
 
@@ -224,7 +265,9 @@ impl Neighbours {
         let feeders = self.feeders().collect();
         let before = std::mem::replace(&mut self.followed, feeders);
         context.send_to_all(before.into_iter().filter(|id| !self.followed.contains(id)), &Frame::Unfollow {});
-        let rest_ms = (context.rest() / 2).as_millis() as u8;
+        // A feeder of the last release leaves out what moves during a rest.
+        let is_calm = now >= self.calm_from && context.has_wire_5();
+        let rest_ms = (context.rest() / 2).max(CALM_REST * is_calm.into()).as_millis() as u8;
         context.send_to_all(self.feeders(), &Frame::Follow { rest_ms });
     }
 }

@@ -76,6 +76,8 @@ pub(super) struct Want {
     pub awaits_publisher: bool,
     /// What the round under way may bring at once.
     pub in_flight_bytes: u32,
+    /// When its next round may begin, if its copies are [withheld](super::withheld).
+    pub booked: Option<Instant>,
     pub claims: Claims,
     pub catch_up: CatchUp,
     pub search: Search,
@@ -254,7 +256,8 @@ impl Want {
         self.start_afresh();
     }
 
-    /// Judges the last round by how far the chain, and any walk, have now come.
+    /// Judges the last round by how far the chain, and any walk, have now come. If it helped, returns the head at which
+    /// it began.
     pub fn review<L: Store>(
         &mut self,
         now: Instant,
@@ -263,25 +266,15 @@ impl Want {
         publisher: NodeId,
         neighbours: &mut Neighbours,
         trust: &mut Trust,
-    ) {
+    ) -> Option<Sequence> {
         let (head, frontier) = (streams.head(publisher).end, streams.frontier(publisher));
         self.claims.prune(now, head, trust);
         if self.search.do_most_lack(head) {
             self.claims.overrule_start();
         }
-        let Some(Round {
-            peer,
-            head: before,
-            frontier: walked_to,
-            last,
-            is_cut_short,
-            last_piece_at,
-            answer,
-            ..
-        }) = self.round.take()
-        else {
-            return;
-        };
+        let Round {
+            peer, head: before, frontier: walked_to, last, is_cut_short, last_piece_at, answer, ..
+        } = self.round.take()?;
         // Timed copies move the head too, so a round helped only if its source also says that it sent something.
         let is_long = self.catch_up.is_under_way();
         let has_walked = frontier.is_some() && frontier < walked_to;
@@ -321,7 +314,7 @@ impl Want {
                     neighbours.shun(now, peer);
                 }
             }
-            return;
+            return None;
         }
         self.turn = 0;
         self.catch_up.resume();
@@ -337,6 +330,7 @@ impl Want {
                 self.claims.add(peer, answer.head, Grounds::Hearsay);
             }
         }
+        Some(before)
     }
 
     /// Starts a round for the holes in `publisher`'s chain. False if there is nobody to ask.
@@ -397,7 +391,8 @@ impl Want {
         // Each hedge is asked for one batch, or a long hole would come back seven times over.
         frame(if is_live { Fetch { limit_bytes: 1, ..first } } else { first }).encode(&mut hedged);
         // While this node is behind, silence more likely means a slow source than a bad one.
-        let hedges = if is_live && !context.lag.is_zero() {
+        let is_withheld = self.booked.take().is_some() && self.live.is_first_try();
+        let hedges = if is_live && (is_withheld || !context.lag.is_zero()) {
             Vec::new()
         } else if is_live {
             self.live.hedges(context, neighbours, peer, may_wait)
