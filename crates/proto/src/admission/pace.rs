@@ -53,6 +53,8 @@ pub(crate) struct Allowance {
     batches: Pace,
     /// A publisher can pass anything off as history, so what most peers lack keeps to the rate in the long run.
     history: Pace,
+    /// The time of the latest charge. A copy that has waited in a backlog arrived before that, but is read after it.
+    charged: Instant,
 }
 
 impl Allowance {
@@ -63,6 +65,7 @@ impl Allowance {
     const HISTORY_BURST: Duration = Duration::from_secs(120);
 
     pub fn allows(self, now: Instant) -> bool {
+        let now = now.max(self.charged);
         self.orders.allows(now, Self::BURST)
             && self.batches.allows(now, Self::BURST)
             && self.history.allows(now, Self::HISTORY_BURST)
@@ -74,6 +77,7 @@ impl Allowance {
         let signature = rate_cost(rules, 0, 16 * 1024).min(Duration::from_millis(1));
         let speed = if replayed { Self::REPLAY_SPEED } else { 1 };
         let orders = orders - orders / 16;
+        self.charged = now.max(self.charged);
         self.orders.charge(now, orders / speed);
         self.history.charge(now, orders);
         self.batches.charge(now, signature / speed);
