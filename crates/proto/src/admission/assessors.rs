@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use evencast_types::{Instant, NodeId, Roster};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use crate::admission::ration::Ration;
 use crate::admission::tape_room::TapePace;
@@ -16,6 +16,10 @@ const FEWEST_ASSESSORS: usize = 48;
 const MOST_ASSESSORS: usize = 128;
 /// The least time between rounds. It is small beside the trip back to the publisher.
 const TELL_EVERY: Duration = Duration::from_millis(25);
+/// Rations are load too, and could keep alive the overload that began them. So one is told again only once it has changed
+/// by this factor, or after this long, which is under half of its life.
+const NEWS_FACTOR: f32 = 1.5;
+const RETELL_AFTER: Duration = Duration::from_millis(800);
 
 /// The purpose of the draw of a publisher's assessors, and how many it has.
 fn draw_for(roster: &Roster, publisher: NodeId) -> (Vec<u8>, usize) {
@@ -40,8 +44,8 @@ pub(crate) struct Assessor {
     duties: FxHashMap<NodeId, bool>,
     /// Those that have published since the last round.
     owed: BTreeSet<NodeId>,
-    /// Those whose last ration was a limit.
-    limited: FxHashSet<NodeId>,
+    /// Those whose last ration was a limit, and when they were told it.
+    limited: FxHashMap<NodeId, (Ration, Instant)>,
     /// The next round is no sooner.
     rest_until: Instant,
     /// To when the rest is cut short, if there is news that should not wait.
@@ -61,7 +65,7 @@ impl Assessor {
             let (purpose, count) = draw_for(&context.roster, publisher);
             context.roster.is_drawn(&purpose, count, context.me, publisher)
         };
-        if self.limited.contains(&publisher)
+        if self.limited.contains_key(&publisher)
             || !context.rationer.pressure().is_zero()
                 && (context.rationer.tape.pace == TapePace::Starved
                     || *self.duties.entry(publisher).or_insert_with(is_drawn))
@@ -91,8 +95,15 @@ impl Assessor {
         for publisher in std::mem::take(&mut self.owed) {
             let ration = context.rationer.ration(publisher);
             if ration != Ration::UNLIMITED {
-                self.limited.insert(publisher);
-            } else if !self.limited.remove(&publisher) {
+                let is_known = |&(told, at): &(Ration, Instant)| {
+                    let (less, more) = (told.min(ration).0 as f32, told.max(ration).0 as f32);
+                    more < NEWS_FACTOR * less && now < at + RETELL_AFTER
+                };
+                if self.limited.get(&publisher).is_some_and(is_known) {
+                    continue;
+                }
+                self.limited.insert(publisher, (ration, now));
+            } else if self.limited.remove(&publisher).is_none() {
                 continue;
             }
             context.send(publisher, &Frame::Ration { ration });

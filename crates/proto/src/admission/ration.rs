@@ -29,6 +29,8 @@ const FULL_STRAIN_AT: f32 = 3.0;
 /// Once no batch is late, rations grow by their own size in this time, and are lifted after the next. Publishers
 /// hear up to half a second late, so quicker growth would overshoot.
 const DOUBLES_IN: Duration = Duration::from_secs(6);
+/// That growth fades as waits come back, and is over at this one, so that the flow settles and does not overshoot.
+const GROWS_BELOW: Duration = Duration::from_micros(7500);
 const LIFTED_AFTER: Duration = Duration::from_secs(3);
 const TICK: Duration = Duration::from_millis(50);
 /// A longer gap between ticks is a pause, which says nothing of the flow.
@@ -214,7 +216,8 @@ impl Rationer {
         let wait_us = self.flows.get(publisher.index()).map_or(0, |flow| flow.wait_us);
         let doublings = (wait_us as f32 / micros(TARGET_WAIT)).log2();
         let cut = (doublings * (CUT_PER_DOUBLING + CUT_GROWTH * doublings.max(0.0))).max(-MOST_RISE);
-        let growth = (self.ticked - self.strained).div_duration_f32(DOUBLES_IN);
+        let room = (1.0 - self.usual_wait.div_duration_f32(GROWS_BELOW)).max(0.0);
+        let growth = (self.ticked - self.strained).div_duration_f32(DOUBLES_IN) * room;
         let through = total + self.repaired_us / self.span;
         let wanted = (through * (1.0 - cut + growth).max(LEAST_PART)).max(least);
         // While some send far more than their part, and perhaps heed no ration, the others keep a few even ones.

@@ -29,6 +29,9 @@ const MOST_ABOVE: f32 = 1.3;
 const MOST_BELOW: f32 = 0.4;
 /// It rises by at most the first part in a second, or by up to the second if they allow several times as much.
 const MOST_RISE: [f32; 2] = [0.35, 1.0];
+/// A ration that still binds once it is lifted rises by only this part in a second, until this node has not lagged for
+/// the span. Its own lag shows that the venue is near its limit, and assessors are slow to speak again.
+const RISE_NEAR_LIMIT: (f32, Duration) = (0.05, Duration::from_secs(1));
 /// An assessor that is far behind counts as if it gave at least this part of what the deciding one does.
 const LEAST_PART: f32 = 0.5;
 /// A node that has had to refuse, and is itself farther behind than this, keeps to that much less of its ration. Its orders
@@ -78,6 +81,8 @@ pub(crate) struct Throttle {
     short_until: Instant,
     /// How much of the ration it forgoes for being behind.
     forgone: f32,
+    /// Until then, the venue counts as near its limit.
+    near_limit_until: Instant,
     /// The work that was sent and that the ration has not yet paid for, as of a time.
     debt: (Duration, Instant),
 }
@@ -110,6 +115,9 @@ impl Throttle {
 
     /// When a batch with one more order could close, at a node with this `lag`. None if that is too long to wait.
     pub fn turn(&mut self, now: Instant, lag: Duration) -> Option<Instant> {
+        if !lag.is_zero() {
+            self.near_limit_until = now + RISE_NEAR_LIMIT.1;
+        }
         self.settle(now);
         let is_spared = now < self.short_until && lag > MOST_LAG;
         self.forgone = if is_spared { 1.0 - MOST_LAG.div_duration_f32(lag).max(LEAST_OWN_PART) } else { 0.0 };
@@ -151,7 +159,8 @@ impl Throttle {
             (Some(before), Some(set)) => Some(follow(before, set, passed)),
             // To drop a ration that still holds orders back would bring the overload back at once.
             (Some(before), None) if !debt.is_zero() => {
-                Some(before * (1.0 + MOST_RISE[1] * passed.as_secs_f32()))
+                let rise = if now < self.near_limit_until { RISE_NEAR_LIMIT.0 } else { MOST_RISE[1] };
+                Some(before * (1.0 + rise * passed.as_secs_f32()))
             }
             (_, set) => set,
         };

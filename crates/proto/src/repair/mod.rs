@@ -289,6 +289,10 @@ impl Repair {
             return None;
         }
 
+        // The tape can overtake copies that wait their turn. To fetch those would read each twice, and ahead of others'.
+        if !streams.has_waiting(publisher) && context.intake.has_batches_in_turn(now.mono, publisher) {
+            return Some(now.mono + QUEUE_RETRY);
+        }
         // A batch that waits, or a key without its body, is a copy that did come.
         let has_copy = streams.has_waiting(publisher) || want.famine.is_suspected();
         if want.is_live() && !has_copy && self.withheld.has(publisher, head) {

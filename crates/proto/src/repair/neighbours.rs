@@ -158,7 +158,7 @@ impl Neighbours {
     /// A batch has come by repair, so more may be lost.
     pub fn handle_loss(&mut self, now: Instant) {
         if now >= std::mem::replace(&mut self.calm_from, now + CALM_AFTER) {
-            self.next_follow = self.next_follow.min(now);
+            self.next_follow = self.next_follow.min(now + Duration::from_millis(1));
         }
     }
 

@@ -81,3 +81,11 @@ fn a_shard_is_passed_on_as_it_joins_a_backlog_and_not_again_as_it_is_read() {
     }
     assert_eq!(passed_on(&mut arena), 0);
 }
+
+#[test]
+fn a_second_copy_takes_no_place_in_a_backlog() {
+    let mut arena = arena();
+    let datagram = relay(&mut arena, PUBLISHER, 1);
+    (0..2).for_each(|_| _ = arena.core.queue_datagram(arena.now, &datagram));
+    assert_eq!(std::iter::from_fn(|| arena.core.poll_queued()).count(), 1);
+}
