@@ -116,11 +116,15 @@ impl Repair {
                 || has_changed_key
                     && !streams.head_receipt(publisher).is_some_and(|it| it.is_signed::<S>(roster))
         };
-        if let Some(anchor) = streams.anchor_for(publisher, header.end())
-            && streams.frontier(publisher).is_none()
-            && (want.catch_up.is_dry() || is_likely())
+        let anchor = streams.anchor_for(publisher, header.end());
+        if streams.frontier(publisher).is_some()
+            || !(anchor.is_some() && want.catch_up.is_dry() || is_likely())
         {
-            context.admission.earn(now, context.payer(from), cost::of_bad_signature(false, 0));
+            return;
+        }
+        context.admission.earn(now, context.payer(from), cost::of_bad_signature(false, 0));
+        want.awaits_anchor = anchor.is_none().then_some((from, header.end(), now + QUEUE_RETRY));
+        if let Some(anchor) = anchor {
             streams.walk_back_from(publisher, anchor);
             want.turn_back(from);
             self.wake(now, publisher);
@@ -261,6 +265,18 @@ impl Repair {
         publisher: NodeId,
     ) -> Option<Instant> {
         let want = self.wants.get_mut(&publisher)?;
+        if let Some((from, end, until)) = want.awaits_anchor.take()
+            && streams.head(publisher).end < end
+            && streams.frontier(publisher).is_none()
+        {
+            if let Some(anchor) = streams.anchor_for(publisher, end) {
+                streams.walk_back_from(publisher, anchor);
+                want.turn_back(from);
+            } else if now.mono < until {
+                want.awaits_anchor = Some((from, end, until));
+                return Some(until);
+            }
+        }
         want.pass_gaps::<S, L>(now, context, streams, publisher);
         if streams.drain::<S>(now, context, publisher) || streams.walk_on::<S>(now, context, publisher, None)
         {

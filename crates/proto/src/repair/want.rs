@@ -78,6 +78,9 @@ pub(super) struct Want {
     pub in_flight_bytes: u32,
     /// When its next round may begin, if its copies are [withheld](super::withheld).
     pub booked: Option<Instant>,
+    /// A source has given the batch with this end, under a key that has most likely ended. Only the tape can prove it, so
+    /// no other source is asked before this time.
+    pub awaits_anchor: Option<(NodeId, Sequence, Instant)>,
     pub claims: Claims,
     pub catch_up: CatchUp,
     pub search: Search,
