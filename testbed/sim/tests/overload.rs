@@ -8,7 +8,7 @@ use evencast_world::{EstimatorName, Flow, RunOptions};
 const NODES: usize = 30;
 const SLOWDOWN: u32 = 150;
 /// In orders a second. The first test holds it to its definition.
-const CAPACITY: f64 = 160.0;
+const CAPACITY: f64 = 190.0;
 const RUNS: u64 = 25;
 
 /// Its length in seconds, its load as a multiple of the capacity, and any event.
@@ -116,11 +116,10 @@ fn it_recovers_from_a_partition() {
 }
 
 #[test]
-#[should_panic(expected = "open bug 2.16")]
 fn at_its_capacity_it_recovers_within_ten_seconds_of_a_pause() {
     let pause = r#"do = "pause", nodes = "all", for_s = 4"#;
     let report = on_slow_hosts(&[(3.0, 1.0, ""), (4.0, 1.0, pause), (10.0, 1.0, ""), (3.0, 1.0, "")]);
-    assert!(report.phases[3].timely_share > 0.99, "open bug 2.16");
+    assert!(report.phases[3].timely_share > 0.99);
 }
 
 #[test]

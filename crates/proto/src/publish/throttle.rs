@@ -27,6 +27,9 @@ const LEAST_BURST: Duration = cost::of_batch(0);
 const FOLLOWS_IN: Duration = Duration::from_millis(700);
 const MOST_ABOVE: f32 = 1.3;
 const MOST_BELOW: f32 = 0.4;
+/// The same part for a node that has lately had to refuse, and whose ration is under so many small batches a second.
+/// Those come too far apart for an order to wait for, so a slow rise costs orders, and not just fuller batches.
+const MOST_BELOW_IF_SHORT: (f32, u32) = (0.7, 7);
 /// It rises by at most the first part in a second, or by up to the second if they allow several times as much.
 const MOST_RISE: [f32; 2] = [0.35, 1.0];
 /// A ration that still binds once it is lifted rises by only this part in a second, until this node has not lagged for
@@ -156,7 +159,7 @@ impl Throttle {
             self.review_at = self.limits.iter().map(|it| it.until).min().unwrap_or(Instant::NEVER);
         }
         self.ration = match (self.ration, self.set) {
-            (Some(before), Some(set)) => Some(follow(before, set, passed)),
+            (Some(before), Some(set)) => Some(follow(before, set, passed, now < self.short_until)),
             // To drop a ration that still holds orders back would bring the overload back at once.
             (Some(before), None) if !debt.is_zero() => {
                 let rise = if now < self.near_limit_until { RISE_NEAR_LIMIT.0 } else { MOST_RISE[1] };
@@ -174,11 +177,13 @@ impl Throttle {
     }
 }
 
-fn follow(before: f32, set: f32, passed: Duration) -> f32 {
+fn follow(before: f32, set: f32, passed: Duration, is_short: bool) -> f32 {
+    let is_small = before < (cost::of_batch(0) * MOST_BELOW_IF_SHORT.1).as_micros() as f32;
+    let least = if is_short && is_small { MOST_BELOW_IF_SHORT.0 } else { MOST_BELOW };
     let [gentle, quick] = MOST_RISE;
     let rise = (gentle * (set / before - 1.0)).clamp(gentle, quick);
     let smoothed = set + (before - set) * (-passed.div_duration_f32(FOLLOWS_IN)).exp();
-    smoothed.min(before * (1.0 + rise * passed.as_secs_f32())).clamp(set * MOST_BELOW, set * MOST_ABOVE)
+    smoothed.min(before * (1.0 + rise * passed.as_secs_f32())).clamp(set * least, set * MOST_ABOVE)
 }
 
 /// At a ration that a third of the venue can just take, the rest of that `third` would fall behind without end. So
