@@ -24,6 +24,8 @@ pub enum Note {
     Winner { round: u8, port: Option<u16> },
     /// To the senders that may check the same router for a queue: I take a part of its checks too.
     Checks,
+    /// To my neighbours: my route to this member has just shortened, so yours may have.
+    Nearer(NodeId),
 }
 
 impl Note {

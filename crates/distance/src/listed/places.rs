@@ -11,6 +11,7 @@ use super::Listed;
 use super::branches::Flows;
 use super::fall::Fall;
 use super::rivals::Rivals;
+use super::shortcut::Hearsay;
 use super::table::Rare;
 use super::walk::{Walk, Way};
 use super::watch::Finding;
@@ -224,6 +225,9 @@ pub(super) struct Station {
     pub depth: Option<Ttl>,
     /// Whether a probe gets there through fewer, once that is known.
     pub is_lopsided: Option<bool>,
+    pub hearsay: Hearsay,
+    /// Its members are not searched again until then.
+    pub scout_at: Instant,
     pub is_hastened: bool,
 }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use evencast_types::{Instant, NodeId};
 use rand::Rng;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 
 use super::pace::crowd_spread;
 use super::places::Key;
@@ -24,8 +24,12 @@ const PATROL_GAP: Duration = Duration::from_millis(500);
 const PROMPT_GAP: Duration = Duration::from_millis(100);
 /// Between two searches of every station.
 const SEARCH_GAP: Duration = Duration::from_secs(3);
+/// Between two searches of one station's members, and how many each asks.
+const STATION_SEARCH: (Duration, usize) = (Duration::from_secs(1), 2);
 /// Members this near share a sender's long routes, and stations this near each other may share one.
-const NEIGHBOURHOOD: [Micros; 2] = [Micros(8000), Micros(2000)];
+const NEIGHBOURHOOD: [Micros; 2] = [Micros(8000), Micros(4000)];
+/// So many of the senders that share a route may ask one router about it at once.
+const AT_ONCE: usize = 80;
 /// A member is not heard after this many early answers. It is forgiven one in each `PARDON`.
 const MOST_STRIKES: u8 = 3;
 const PARDON: Duration = Duration::from_secs(600);
@@ -36,6 +40,7 @@ pub(super) struct Scouts {
     patrol_at: Instant,
     prompt_at: Instant,
     search_at: Instant,
+    retime_at: Instant,
     pardon_at: Instant,
 }
 
@@ -87,10 +92,18 @@ impl Listed {
         rtt.into_iter().for_each(|rtt| self.bear_out_fall(key, rtt));
         // Each liar behind one gateway would otherwise add every sender's probes there.
         let is_heeded = self.pace.is_small() || self.now >= self.places[&key].doubt_at;
-        let (peer, is_early) =
-            (&mut self.peers[id.index()], rtt.zip(credit).is_some_and(|it| it.0 + NEWS < it.1));
-        if is_early && is_heeded && peer.strikes < MOST_STRIKES {
-            peer.strikes += 1;
+        let peer = &mut self.peers[id.index()];
+        let is_early = |&(rtt, credit): &(Micros, Micros)| rtt + NEWS < credit;
+        let Some((rtt, credit)) = rtt.zip(credit).filter(is_early) else { return };
+        if peer.strikes >= MOST_STRIKES {
+            return;
+        }
+        peer.strikes += 1;
+        self.handle_member(id, heard);
+        let floor = self.places[&key].station.and_then(|it| self.stations[&it].floor());
+        self.count_early_answer(key, id, rtt);
+        self.search_beside(floor.unwrap_or(credit));
+        if is_heeded && !self.has_taken_shortcut(key) {
             self.place(key).doubt_at = self.now + self.sweeps.stations.period;
             self.doubt_place(key);
         }
@@ -139,16 +152,31 @@ impl Listed {
         self.revise_for_cap(id, [old, own]);
     }
 
-    /// How long this node and the others that share its routes need to send one router a probe each.
-    fn neighbours_spread(&self) -> Duration {
+    /// Whether the member is so near that it shares this node's long routes.
+    pub(super) fn is_near(&self, id: NodeId) -> bool {
+        self.peers.get(id.index()).is_some_and(|it| it.is_next_door)
+            || self.credit_of(id).is_some_and(|credit| credit <= NEIGHBOURHOOD[0])
+    }
+
+    /// This node and the others that share its long routes.
+    fn crowd(&self) -> usize {
         let is_near = |credit: Micros| credit <= NEIGHBOURHOOD[0];
         let near = self.places.values().filter(|place| place.standing.credit.is_some_and(is_near));
-        crowd_spread(1 + near.map(|place| place.members.len()).sum::<usize>()).min(self.pace.urgent_spread())
+        1 + near.map(|place| place.members.len()).sum::<usize>()
+    }
+
+    /// How long they need to send one router a probe each. Few of them are busy.
+    pub(super) fn neighbours_spread(&self) -> Duration {
+        if self.pace.is_busy() {
+            return Duration::ZERO;
+        }
+        crowd_spread(self.crowd()).min(self.pace.urgent_spread())
     }
 
     /// Asks the place's gateway, which shares the load with the others behind its station.
     fn doubt_place(&mut self, key: Key) {
-        let (place, spread) = (&self.places[&key], self.neighbours_spread());
+        let must_wait = self.rng.random_range(0..self.crowd()) >= AT_ONCE;
+        let (place, spread) = (&self.places[&key], self.neighbours_spread() * u32::from(must_wait));
         let Some(station) = place.station else { return };
         let gateways = self.stations[&station].places.len() as u32;
         if gateways < 3 || place.misses > 0 || !place.facts.has_gateway {
@@ -157,8 +185,8 @@ impl Listed {
         self.hasten_gateway(key, spread * 2 / gateways.max(2));
     }
 
-    /// The place's gateway has answered sooner than `old`, its credit. A second gateway will cap their station.
-    pub(super) fn confirm_fall(&mut self, key: Key, old: Micros) {
+    /// The place's gateway has answered in `new`, which is sooner than `old`, its credit. A second gateway will cap their station.
+    pub(super) fn confirm_fall(&mut self, key: Key, old: Micros, new: Micros) {
         let place = &self.places[&key];
         let (members, station) = (place.members.clone(), place.station);
         members.iter().for_each(|id| self.peers[id.index()].strikes = 0);
@@ -168,29 +196,54 @@ impl Listed {
         let is_stale = |it: &&Key| self.places[it].standing.credit.is_some_and(|credit| credit + NEWS > old);
         let stale: Vec<Key> = siblings.filter(|it| **it != key).filter(is_stale).copied().collect();
         stale.choose(&mut self.rng).into_iter().for_each(|&sibling| self.doubt_place(sibling));
-        self.look_around(old, true);
+        self.follow_fall(members[0], old, new);
     }
 
-    /// A route that had the round trip `old` has changed, and any other may share the stretch that did.
-    pub(super) fn look_around(&mut self, old: Micros, has_fallen: bool) {
-        if self.now < self.scouts.search_at || !self.has_started {
+    /// A router's round trip has fallen, and any other route may share the stretch that has shortened.
+    pub(super) fn follow_fall(&mut self, member: NodeId, old: Micros, new: Micros) {
+        if !self.has_started {
             return;
         }
-        self.scouts.search_at = self.now + SEARCH_GAP;
-        let gauged = self.stations.iter().filter_map(|(&key, station)| Some((key, station.gauge?.floor)));
-        let spread = self.neighbours_spread();
-        for (key, floor) in gauged.collect::<Vec<_>>() {
-            let is_beside = (floor - old).abs() < NEIGHBOURHOOD[1];
-            if !has_fallen && is_beside {
-                self.hasten_station(key, spread);
-            }
-            let scouts = usize::from(has_fallen) * if is_beside { 3 } else { 1 };
-            for _ in 0..scouts {
+        self.prove_shortcut(member, old - new);
+        self.time_beside(old);
+        self.search_beside(old);
+        if self.now >= self.scouts.search_at {
+            self.scouts.search_at = self.now + SEARCH_GAP;
+            for key in self.stations.keys().copied().collect::<Vec<_>>() {
                 let place = self.stations[&key].places.choose(&mut self.rng);
-                self.scouts
-                    .waiting
-                    .extend(place.and_then(|place| self.places[place].members.choose(&mut self.rng)));
+                let member = place.and_then(|place| self.places[place].members.choose(&mut self.rng));
+                self.scouts.waiting.extend(member);
             }
         }
+    }
+
+    /// The stations whose routes have about this round trip, and so may be one route for most of their length.
+    fn beside(&self, rtt: Micros) -> Vec<Key> {
+        let is_beside = |floor: Micros| (floor - rtt).abs() < NEIGHBOURHOOD[1];
+        self.stations.iter().filter(|it| it.1.floor().is_some_and(is_beside)).map(|it| *it.0).collect()
+    }
+
+    /// A route that had the round trip `old` has changed.
+    pub(super) fn time_beside(&mut self, old: Micros) {
+        if self.now >= self.scouts.retime_at && self.has_started {
+            self.scouts.retime_at = self.now + SEARCH_GAP;
+            let spread = self.neighbours_spread();
+            self.beside(old).into_iter().for_each(|key| self.hasten_station(key, spread));
+        }
+    }
+
+    fn search_beside(&mut self, rtt: Micros) {
+        for key in self.beside(rtt) {
+            let station = self.stations.get_mut(&key).expect("it has just been found");
+            if self.now >= station.scout_at && !station.hearsay.is_seconded(self.now) {
+                station.scout_at = self.now + STATION_SEARCH.0;
+                self.scout_station(key, None);
+            }
+        }
+    }
+
+    pub(super) fn scout_station(&mut self, key: Key, but: Option<NodeId>) {
+        let members: Vec<_> = self.members_at(key).filter(|&id| Some(id) != but).collect();
+        self.scouts.waiting.extend(members.into_iter().choose_multiple(&mut self.rng, STATION_SEARCH.1));
     }
 }

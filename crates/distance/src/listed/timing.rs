@@ -430,6 +430,7 @@ impl Listed {
         let Some(station) = self.stations.get_mut(&key) else { return };
         let (rtt, census) = (rtt.max(Micros::ZERO), self.census);
         (station.spoilt, station.samples) = (0, station.samples + 1);
+        station.hearsay = Default::default();
         let Some(gauge) = &mut station.gauge else {
             station.gauge = Some(Gauge::new(rtt));
             if self.has_started {
@@ -469,7 +470,11 @@ impl Listed {
         let (places, mut moved) = (station.places.clone(), 0);
         for key in places {
             let place = self.places.get_mut(&key).expect("a station lists only places that exist");
-            place.members.iter().for_each(|id| self.peers[id.index()].race.reopen());
+            for id in &place.members {
+                let peer = &mut self.peers[id.index()];
+                peer.race.reopen();
+                peer.strikes *= u8::from(old <= new + NEWS);
+            }
             moved += place.members.len();
             // Caps from a shorter route would hold its members late. The station's own samples may have missed that route.
             if new > old || place.standing.credit.is_some_and(|credit| credit + NEWS < new) {
@@ -484,7 +489,11 @@ impl Listed {
         }
         if (new - old).abs() > NEWS {
             self.count_moved(moved);
-            self.look_around(old, new < old);
+            let member = self.members_at(key).next().filter(|_| new < old);
+            match member {
+                Some(member) => self.follow_fall(member, old, new),
+                None => self.time_beside(old),
+            }
         }
     }
 
@@ -552,7 +561,7 @@ impl Listed {
             None => self.review_place(key),
         }
         if let Some(old) = credit.filter(|_| has_fallen && self.has_started) {
-            self.confirm_fall(key, old);
+            self.confirm_fall(key, old, heard.rtt);
         }
     }
 
