@@ -7,6 +7,7 @@ mod flaps;
 mod inlets;
 mod own_route;
 mod own_side;
+mod shortcuts;
 
 use super::*;
 use crate::Cause;
