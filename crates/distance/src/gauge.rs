@@ -180,7 +180,13 @@ impl Gauge {
     /// How many samples in a row have been so slow that its peers are plainly late, unless those met a slow branch.
     /// Where a detour has passed for a branch and no flow can be repeated, a rise is believed only after forty.
     pub fn late_run(&self) -> u8 {
-        if (self.run_low - self.floor).one_way() > LATE_AFTER { self.run } else { 0 }
+        let is_late = |rtt: Micros| (rtt - self.floor).one_way() > LATE_AFTER;
+        // A run may have begun on a branch that is only a little slower.
+        if is_late(self.run_low) {
+            self.run
+        } else {
+            self.recent().iter().take_while(|&&it| is_late(it)).count() as u8
+        }
     }
 
     /// A branch is chosen by the flow, and a route is not. So only the flow that gave the floor can tell them apart.

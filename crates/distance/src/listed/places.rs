@@ -21,6 +21,8 @@ use crate::{Micros, Ttl, level};
 
 /// There and back.
 const LONG_LINK: Micros = Micros(2000);
+/// An error may come back by another branch each time. So many all take the slower of two once in 1,000 times.
+const ERRORS_TO_RISE: u8 = 10;
 
 /// A place goes by the address of its gateway, and a station by that of its router.
 pub(super) type Key = Ipv4Addr;
@@ -217,8 +219,11 @@ pub(super) struct Station {
     pub nearest: Option<Micros>,
     /// The same since the route last changed, by an echo that can be repeated.
     pub quickest_echo: Option<(Micros, Query)>,
-    /// How many of its latest replies have been to the echo that gave the floor.
+    pub quickest_datagram: Option<(Micros, Query)>,
+    /// How many of its latest replies have been to repeats of those, and how many the gauge may count.
+    repeated: u8,
     pub repeats: u8,
+    pub steadiness: super::steady::Steadiness,
     /// The fewest routers that a reply has passed since the route last changed.
     pub hops_back: Option<u8>,
     /// The most that a probe has passed on its way there, by its errors.
@@ -243,10 +248,24 @@ impl Station {
         self.floor().min(self.gauge.map(|gauge| gauge.floor - gauge.doubt(census)))
     }
 
-    /// The echo that gave the floor, while the gauge wants that repeated.
+    /// A probe that was about as quick as the floor, while the gauge wants one repeated.
     pub fn repeat(&self) -> Option<Query> {
-        let (gauge, (rtt, query)) = self.gauge.zip(self.quickest_echo)?;
-        (gauge.wants_a_repeat() && rtt <= gauge.floor + Micros::NOISE).then_some(query)
+        let gauge = self.gauge.filter(Gauge::wants_a_repeat)?;
+        let is_late = gauge.late_run() > 0;
+        let most = gauge.floor + if is_late { Micros::there_and_back(LATE_AFTER) } else { Micros::NOISE };
+        let mut quickest = self.quickest_echo.into_iter().chain(self.quickest_datagram.filter(|_| is_late));
+        quickest.find(|it| it.0 <= most).map(|it| it.1)
+    }
+
+    /// Takes note of a reply, before the gauge does.
+    pub fn count_reply(&mut self, query: Query, rtt: Micros) {
+        self.repeated = if self.repeat() == Some(query) { self.repeated.saturating_add(1) } else { 0 };
+        self.repeats =
+            if query.echo || self.repeated >= ERRORS_TO_RISE { self.repeated } else { self.repeated.min(1) };
+        let quickest = if query.echo { &mut self.quickest_echo } else { &mut self.quickest_datagram };
+        if query.ttl == Ttl::FULL && quickest.is_none_or(|it| rtt < it.0) {
+            *quickest = Some((rtt, query));
+        }
     }
 
     pub fn has_died(&self) -> bool {

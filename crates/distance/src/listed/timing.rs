@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use evencast_types::Instant;
+use evencast_types::{Instant, LATE_AFTER};
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
@@ -88,7 +88,12 @@ impl Listed {
         let place = station.places.choose(&mut self.rng).copied();
         // Datagrams need most of the errors that it will make.
         let is_sounded = self.pace.is_tiny() && self.has_started && station.flows.are_wanted();
-        if station.by_expiry && is_sounded && !is_hastened && station.turns % 3 != 0 {
+        if station.by_expiry
+            && is_sounded
+            && !is_hastened
+            && !station.steadiness.is_rising
+            && station.turns % 3 != 0
+        {
             return;
         }
         let query = station.repeat().unwrap_or_else(|| match self.way_to(key) {
@@ -153,12 +158,9 @@ impl Listed {
         }
         let Some(heard) = own else { return self.handle_miss(key) };
         let misses = station.misses;
-        station.repeats = if station.repeat() == Some(query) { station.repeats.saturating_add(1) } else { 0 };
+        station.count_reply(query, heard.rtt);
         station.by_expiry &= way.is_some();
         station.nearest = Some(station.nearest.map_or(heard.rtt, |nearest| nearest.min(heard.rtt)));
-        if query.ttl == Ttl::FULL && query.echo && station.quickest_echo.is_none_or(|it| heard.rtt < it.0) {
-            station.quickest_echo = Some((heard.rtt, query));
-        }
         station.echoes = (query.echo && heard.arrived()).then_some(true).or(station.echoes);
         (station.misses, station.lone_misses, station.depth) = (0, 0, station.depth.max(heard.depth));
         for key in &station.places {
@@ -206,7 +208,8 @@ impl Listed {
             return;
         }
         let gauge = self.stations[&key].gauge;
-        let confirms_a_rise = gauge.is_some_and(|gauge| gauge.suspects_a_rise(&self.census));
+        let is_rising = self.stations[&key].by_expiry && self.stations[&key].steadiness.is_rising;
+        let confirms_a_rise = is_rising || gauge.is_some_and(|gauge| gauge.suspects_a_rise(&self.census));
         if confirms_a_rise || self.uplink.needs_watching(self.now) {
             self.uplink.demand();
             self.held.push(Held { station: key, rtt, arrived: self.now });
@@ -441,7 +444,13 @@ impl Listed {
             return self.review_station(key);
         };
         let before = *gauge;
-        let shift = gauge.sample_repeated(rtt, station.repeats, &census);
+        let step = station.by_expiry.then(|| station.steadiness.sample(rtt, gauge)).flatten();
+        // A repeated echo may be of a slower branch than the datagram that gave the floor.
+        let branch =
+            station.quickest_echo.filter(|_| station.repeats > 0).map(|it| it.0.min(rtt) - gauge.floor);
+        let rtt =
+            rtt - branch.filter(|&it| it > Micros::NOISE && it.one_way() <= LATE_AFTER).unwrap_or_default();
+        let shift = step.unwrap_or_else(|| gauge.sample_repeated(rtt, station.repeats, &census));
         self.census.count(&before, rtt, shift, gauge);
         if gauge.late_run() >= RUN_TO_DOUBT {
             self.count_moved(self.stations[&key].places.iter().map(|it| self.places[it].members.len()).sum());
@@ -467,6 +476,7 @@ impl Listed {
         (station.hops_back, station.depth, station.is_lopsided) = (None, None, None);
         (station.flows, station.quickest_echo) =
             (Default::default(), station.quickest_echo.filter(|_| new < old));
+        station.quickest_datagram.take_if(|_| new >= old);
         let (places, mut moved) = (station.places.clone(), 0);
         for key in places {
             let place = self.places.get_mut(&key).expect("a station lists only places that exist");

@@ -66,6 +66,8 @@ pub struct Bench {
     pub forges: Option<Ipv4Addr>,
     /// The sender has told other watchers that the far site is as listed.
     pub has_cleared: bool,
+    /// It is the echoes that take that branch.
+    pub echoes_are_slower: bool,
 }
 
 impl Bench {
@@ -112,6 +114,7 @@ impl Bench {
             other_way: None,
             forges: None,
             has_cleared: false,
+            echoes_are_slower: false,
         }
     }
 
@@ -198,7 +201,7 @@ impl Bench {
         };
         let (from, length) = (from.octets(), icmp.len() as u16);
         let header = Ipv4Header::new(length, 65 - depth, IpNumber::ICMP, from, header.source).unwrap();
-        let branch = 1000 * u64::from(!is_echo && self.branching.contains(&router));
+        let branch = 1000 * u64::from(is_echo == self.echoes_are_slower && self.branching.contains(&router));
         let after = Duration::from_micros(ms * 2000 + 50 + (self.added)(router) + branch);
         Some(([&header.to_bytes()[..], &icmp].concat(), after))
     }

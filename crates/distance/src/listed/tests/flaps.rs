@@ -26,8 +26,18 @@ fn a_route_that_has_flapped_is_soon_credited_rightly_wherever_it_settles() {
 }
 
 #[test]
-#[should_panic(expected = "open bug 31.4")]
 fn a_flapped_route_to_a_hop_that_ignores_echoes_is_soon_credited_rightly() {
     let benches = started_as(true, |it| (it.gateway_answers, it.deaf) = (true, &[8]));
-    assert_eq!(credits_after_flaps(benches, 15_000), [Some(90)], "open bug 31.4");
+    assert_eq!(credits_after_flaps(benches, 15_000), [Some(90)]);
+}
+
+/// Only a venue of forty or more mixes datagrams with its echoes.
+#[test]
+fn a_flapped_route_whose_floor_came_from_a_datagram_is_soon_credited_rightly() {
+    let benches = started_as(true, |it| {
+        (it.gateway_answers, it.branching, it.echoes_are_slower) = (true, &[8], true);
+        it.listed.pace.members = 40;
+    });
+    let credits = credits_after_flaps(benches, 15_000);
+    assert!(credits.iter().all(|it| matches!(it, Some(89..=90))), "{credits:?}");
 }
