@@ -1,4 +1,4 @@
-# 31.4: After a short detour, a way that grows keeps its old credit for 40 samples (open)
+# 31.4: After a short detour, a way that grows keeps its old credit for 40 samples
 
 The fifth fairness tester, a model, found it on real daemons and Linux routers. Its grade is Wrong.
 
@@ -52,9 +52,5 @@ The second case had a further cause. A run of slow samples began with echoes tha
 
 **The cost.** A calm route that truly gains a branch of over 5 ms, which its errors take by chance, can be believed slow for a reply or two during its next twelve changes. A gateway that answers promptly still caps it.
 
-## What that attempt gave
-
-It ended the bug.
-
 ## State
-**Open. A real attempt is not in the product.** The last fix above passed its own tests, but [was taken back](../routes-taken-back.md#taken-back-again) with those tests, since the changes that it came with failed three others. `a_flapped_route_to_a_hop_that_ignores_echoes_is_soon_credited_rightly` is expected to fail.
+Fixed. The last fix [was once taken back](../routes-taken-back.md#taken-back-again) along with changes to the watchers, and has returned without those.

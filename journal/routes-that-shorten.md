@@ -1,0 +1,38 @@
+# Following a long route that shortens
+
+A model wrote this. Figures are simulated, listed, on `clean`, from one run each. A trunk between two cities loses 40 ms each way, and every credit between them is read each 50 ms. A sender's time is that of its last credit that is over 1 ms too high.
+
+## The problem
+A router's answer was the only thing that could lower a credit. Each sender in one city needs a new figure for each router in the other, and a router takes about 40 more probes a second. A city of 100 then needs 2.5 s, and one of 1,000 needs 25 s.
+
+## The floor
+No sender can know of the change before a packet has crossed the new route, which takes up to the one-way delay. Such a packet is a member's, and so only a hint. A router's proof takes one more round trip.
+So **100 ms for a busy publisher cannot be had on a route of over 33 ms each way** from hints, or of over 100 ms by any means. Probes that were always in flight would approach the one-way delay, but one each 50 ms from 100 busy senders is 2,000 a second at a router.
+
+## The options
+| Option | Outcome |
+|---|---|
+| Every sender times every router at once | Not built. It is 1,000 probes in a second at each router |
+| Neighbours vote on a fall | Not built. Colluders may be most of a city |
+| One router's fall lowers every router that is about as far away | Not built. Other cities are as far, and would be 40 ms late until timed |
+| One router's fall lowers those whose members answer early too | **Kept.** Members' echoes cost no router anything, and alone they move nothing |
+
+A station needs two early members, or its only one. It loses no more than the router's fall, and only until it is timed. Two colluders with a private line can therefore make their own station late, but only within 3 s of a true fall, and by no more than that.
+A station whose members all answer late on purpose is not lowered. It is timed out of turn if it is about as far as the one that fell, within a second for each 40 of the sender's neighbours.
+
+## What each step gave
+| Build | Nodes, orders a second | The two cities, and their one-way delay | Median sender | Slowest | Busiest |
+|---|---|---|---|---|---|
+| Before | 400, 400 | 100 and 3 members, 85 ms | 1.5 s | 6.5 s | 400 ms |
+| | | 15 and 3, 83 ms | 1.1 s | 5.1 s | 200 ms |
+| Members' answers carry a fall over, and neighbours are told | The same | 100 and 3 | 1.05 s | 2.9 s | 400 ms |
+| | | 15 and 3 | 0.95 s | 4.7 s | 200 ms |
+| An early member caps its own credit, and 80 senders may ask a router at once | 200, 1,000 | 31 and 7, 79 ms | 450 ms | 450 ms | 200 ms |
+| | | 31 and 13, 143 ms | 700 ms | 1.0 s | 450 ms |
+| | | 50 and 13, 143 ms | 700 ms | 900 ms | |
+
+The last three rows are of another venue, so they do not show what their step gains alone. No honest member was ever over 1 ms late.
+The first step gave little, since the proof still waited for the crowd's spread. A budget is counted by the second, so a spread of under a second buys nothing.
+
+## Tests
+`a_long_route_that_shortens_stops_paying_within_a_second` in tests/attacks, and `listed::tests::shortcuts` for false answers.
