@@ -109,7 +109,9 @@ fn orders_of_a_publisher_that_died_while_sending_are_set_apart() {
     meter.add(order(100_000, &[9000, 0, 0, 0]), &Line::default());
     let report = meter.finish().report;
     assert_eq!((report.orders, report.interrupted, report.head_start_us.max), (1, 1, Some(0.0)));
-    assert_eq!(report.interrupted_head_start_us.max.map(|us| (us / 1000.0).round()), Some(9.0));
+    // The histogram rounds up, by at most 0.1%.
+    let head_start_us = report.interrupted_head_start_us.max.unwrap();
+    assert!((9000.0..=9009.0).contains(&head_start_us), "{head_start_us} us");
 }
 
 #[test]
