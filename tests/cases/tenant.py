@@ -1,0 +1,1 @@
+../open_bugs/fairness_finds/tenant.py
