@@ -536,7 +536,8 @@ impl Listed {
             return self.review_place(key);
         };
         let is_news = |known: Option<Micros>| known.is_some_and(|known| heard.rtt + NEWS < known);
-        let has_fallen = is_news(place.standing.credit) && is_news(place.gateway.get());
+        let has_fallen = is_news(place.gateway.get());
+        let credit = place.standing.credit.filter(|&it| has_fallen && is_news(Some(it)));
         let is_nearer = place.depth.is_some_and(|depth| heard.place() < depth);
         let before = place.gateway.get();
         place.gateway.sample_or_rise(heard.rtt);
@@ -553,7 +554,7 @@ impl Listed {
         let misses = place.misses;
         (place.depth, place.misses) =
             (Some(place.depth.map_or(heard.place(), |it| it.min(heard.place()))), 0);
-        let (station, credit) = (place.station, place.standing.credit);
+        let station = place.station;
         let was_unplaced = place.is_past_a_router.take() == Some(false);
         if is_nearer && place.facts.has_gateway && place.way.is_some_and(|way| way.depth >= heard.place()) {
             self.want_trace(key);
@@ -565,12 +566,12 @@ impl Listed {
             self.trace_afresh(key);
         }
         self.notice_healing(query, misses);
-        self.check_if_behind(key, has_fallen);
+        self.check_if_behind(key, has_fallen.then_some(heard.rtt));
         match station {
             Some(station) => self.review_places(station),
             None => self.review_place(key),
         }
-        if let Some(old) = credit.filter(|_| has_fallen && self.has_started) {
+        if let Some(old) = credit.filter(|_| self.has_started) {
             self.confirm_fall(key, old, heard.rtt);
         }
     }
