@@ -185,6 +185,12 @@ impl Listed {
         place.facts.in_line.is_some() || self.turns_early(place).is_some()
     }
 
+    /// How much of the round trip that the place's anchor would earn it has not been seen.
+    pub(in crate::listed) fn shortfall_from_anchor(&self, place: &Place) -> Micros {
+        let nearer = place.finding.nearer().filter(|_| place.anchor().is_some() && !self.is_exempt(place));
+        nearer.unwrap_or_default().max(Micros::ZERO)
+    }
+
     /// Takes off what the watchers have not seen of the route.
     pub(in crate::listed) fn heed_finding(&self, place: &Place, evidence: Evidence) -> Evidence {
         let is_clear = !place.finding.has_faults() && place.finding.nearer().is_none();
