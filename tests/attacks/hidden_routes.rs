@@ -76,8 +76,7 @@ fn held_replies_earn_a_site_that_is_adrift_nothing() {
 #[test]
 fn a_router_that_answers_by_a_longer_way_back_earns_a_moved_site_nothing() {
     for seed in [13202, 13205, 13210] {
-        let attack = listed("hide-shortening:form=shorter-for-a-few", seed);
-        let mut simulation = cold_start(&RunOptions { nodes: 80, profile: ProfileName::Routed, ..attack });
+        let mut simulation = cold_start(&routed_and_moved(seed));
         wait(&mut simulation, 45_000);
         let credits = false_credits_of(&simulation, |peer| simulation.colludes(peer));
         assert_eq!(credits, [""; 0], "on seed {seed}");
@@ -127,19 +126,68 @@ fn a_site_with_no_anchor_that_moves_beside_a_few_senders_soon_loses_its_credit()
 }
 
 /// No watcher can tell of a delay at a gateway that answers later than anyone waits.
-#[test]
-fn a_silent_gateway_hides_no_route_that_has_shortened_for_a_few() {
-    let options = shorter_for_a_few("");
+fn start_behind_silent_gateways(options: &RunOptions) -> Simulation<StandIn> {
     let attack = options.attack.as_ref().unwrap().parse().unwrap();
-    let mut simulation = cold_start(&options);
-    for seat in seat(&attack, &mut Venue::build(&options).unwrap()).0 {
+    let mut simulation = cold_start(options);
+    for seat in seat(&attack, &mut Venue::build(options).unwrap()).0 {
         let router = simulation.network().host(seat.node.into()).router;
         let behaviour =
             Behaviour { slow_ns: 1100 * MS as u32, ..simulation.network().router(router).behaviour };
         simulation.apply(&Action::Network(Change::Behaviour { router, behaviour }));
     }
+    simulation
+}
+
+#[test]
+fn a_silent_gateway_hides_no_route_that_has_shortened_for_a_few() {
+    let mut simulation = start_behind_silent_gateways(&shorter_for_a_few(""));
     wait(&mut simulation, 60_000);
     assert_eq!(false_credits(&simulation), [""; 0]);
+}
+
+fn routed_and_moved(seed: u64) -> RunOptions {
+    let attack = listed("hide-shortening:form=shorter-for-a-few", seed);
+    RunOptions { nodes: 80, profile: ProfileName::Routed, ..attack }
+}
+
+#[test]
+fn a_silent_gateway_earns_a_moved_site_no_longer_way_back() {
+    let mut simulation = start_behind_silent_gateways(&routed_and_moved(13202));
+    wait(&mut simulation, 45_000);
+    assert_eq!(false_credits_of(&simulation, |peer| simulation.colludes(peer)), [""; 0]);
+}
+
+/// On this seed the colluders' sites have no anchors.
+#[test]
+#[should_panic(expected = "open bug 155.2")]
+fn a_silent_gateway_earns_a_site_with_no_anchor_no_longer_way_back() {
+    let mut simulation = start_behind_silent_gateways(&routed_and_moved(13210));
+    wait(&mut simulation, 25_000);
+    assert_eq!(false_credits_of(&simulation, |peer| simulation.colludes(peer)), [""; 0], "open bug 155.2");
+}
+
+/// On this seed, some watchers meet a router that answers from as far as the anchor, by a longer way back.
+#[test]
+fn a_senders_own_look_is_no_first_sight_of_a_moved_site() {
+    let mut simulation = cold_start(&routed_and_moved(14506));
+    for second in 1..=40 {
+        wait(&mut simulation, 1000);
+        let credits = false_credits_of(&simulation, |peer| simulation.colludes(peer));
+        assert_eq!(credits, [""; 0], "after {second} s");
+    }
+}
+
+#[test]
+fn subnets_that_leave_an_anchor_together_leave_its_other_sites_their_credit() {
+    let attack = listed("hide-shortening:form=subnet-moves-home:start=1s", 14532);
+    let mut simulation = run(&RunOptions { nodes: 100, seconds: 8.0, ..attack }, Variant::Attacked, |_| ()).1;
+    let honest: Vec<_> = simulation.nodes().filter(|&it| !simulation.colludes(it)).collect();
+    wait(&mut simulation, 1000);
+    for (&from, &to) in honest.iter().flat_map(|from| honest.iter().map(move |to| (from, to))) {
+        let credit = simulation.core(from).unwrap().estimator().one_way(to).unwrap_or_default();
+        let due_ns = simulation.network().quickest_last_router_ns(from.into(), to.into());
+        assert!(from == to || credit.as_nanos() as u64 + MS > due_ns, "{from} to {to}: {credit:?}");
+    }
 }
 
 #[test]

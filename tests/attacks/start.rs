@@ -58,13 +58,12 @@ fn paid_until_s(options: &RunOptions, seconds: u64) -> [Option<u64>; 2] {
 }
 
 #[test]
-#[should_panic(expected = "open bug 146.1")]
 fn a_site_that_forges_its_inlet_is_never_credited_its_lie() {
     let attack = listed("hide-shortening+false-watch:lie=30ms:form=forges-its-inlet");
     let options = RunOptions { profile: ProfileName::Internet, nodes: 200, seed: 14631, ..attack };
     let [by_any, with_orders] = paid_until_s(&options, 60);
     assert_eq!(with_orders, None);
-    assert_eq!(by_any, None, "open bug 146.1");
+    assert_eq!(by_any, None);
 }
 
 /// It gives a first sight, and so pays until the ordinary looks have found the route.

@@ -9,10 +9,11 @@ use smallvec::SmallVec;
 
 use super::look::SLIGHT;
 use super::lot::Wardens;
-use super::own_route::{OwnRoute, Reach};
+use super::own_route::OwnRoute;
 use super::tally::Shortfall;
 use super::telling::is_close;
 use super::word::{ANY_DISTANCE, Left, Page, Parting, Shown, Word};
+use crate::gauge::Census;
 use crate::listed::Listed;
 use crate::listed::credit::Evidence;
 use crate::listed::places::{Key, Place};
@@ -23,7 +24,7 @@ use crate::{Cause, Micros};
 /// A lead has room for this many of the hops that watchers were timing.
 const STATIONS_IN_A_LEAD: usize = 8;
 /// A gateway that has missed more probes than this is silent by nature.
-pub(super) const MOST_LOST: u8 = 3;
+const MOST_LOST: u8 = 3;
 /// Other members may hear of a finding this much later.
 const NEWS_TRAVELS: Duration = Duration::from_secs(2);
 
@@ -70,7 +71,6 @@ struct Faults {
     hop: Option<Key>,
     delay: Micros,
     own_route: OwnRoute,
-    reach: Reach,
 }
 
 /// What an owner tells its post of a peer.
@@ -111,20 +111,6 @@ impl Finding {
     /// Whether its watchers cannot tell how near the place has come, so that only a last hop earns it anything.
     fn is_adrift(&self) -> bool {
         self.nearer() >= Some(ANY_DISTANCE)
-    }
-
-    /// Whether this node's own trace may be all that shows where the place is.
-    fn may_need_a_trace(&self) -> bool {
-        !self.is_adrift() && self.shortfall().is_some_and(|it| !matches!(it.1, Shown::Hop(_)))
-    }
-
-    pub(super) fn reach(&self) -> Option<&Reach> {
-        self.faults.as_ref().filter(|_| self.may_need_a_trace()).map(|it| &it.reach)
-    }
-
-    pub(super) fn reach_mut(&mut self) -> Option<&mut Reach> {
-        let is_needed = self.may_need_a_trace();
-        self.faults.as_mut().filter(|_| is_needed).map(|it| &mut it.reach)
     }
 
     /// The route may have grown, so the gateway's earlier round trips must not cap it.
@@ -169,12 +155,12 @@ impl Finding {
 
 impl Place {
     /// What its gateway's round trip leaves it, less the delay that its watchers find there.
-    fn cap_by_delay(&self) -> Option<Micros> {
+    fn cap_by_delay(&self, census: &Census) -> Option<Micros> {
         let (route, last_link) = (self.finding.own_route()?, self.facts.last_link);
         match self.anchor() {
             None if self.way.is_some_and(|way| way.is_last) => None,
             Some(_) if !self.finding.has_shortfall() => route.cap(last_link),
-            _ => route.by_gateway(last_link),
+            _ => route.by_gateway(last_link, census),
         }
     }
 }
@@ -198,7 +184,8 @@ impl Listed {
             return evidence;
         }
         let is_hop_timed = place.finding.hop().is_some_and(|hop| self.stations[&hop].gauge.is_some());
-        let cap = evidence.cap.into_iter().chain(place.cap_by_delay().filter(|_| !is_hop_timed)).min();
+        let cap =
+            evidence.cap.into_iter().chain(place.cap_by_delay(&self.census).filter(|_| !is_hop_timed)).min();
         if place.anchor().is_none() {
             return Evidence { cap, ..evidence };
         }
@@ -221,13 +208,11 @@ impl Listed {
             let by_hop = by_hop.filter(|_| place.finding.hop().is_some_and(is_sure));
             return by_hop.or(Some(place.facts.last_link - place.length()));
         }
-        let reach = place.finding.reach().and_then(Reach::get).filter(|_| self.rests_on_a_trace(place));
-        let by_trace = reach.map(|hop| hop + place.facts.last_link - place.length());
         let by_figure =
             || Some(timed(place.anchor()?.address)? - place.facts.slow_hop - place.finding.nearer()?);
         // The hop has had few samples, so where the two agree the lower is the better.
         let by_figure = by_figure().filter(|&figure| by_hop.is_none_or(|hop| hop < figure + Micros::NOISE));
-        by_hop.into_iter().chain(by_figure).chain(by_trace).min()
+        by_hop.into_iter().chain(by_figure).min()
     }
 
     /// The round trip to this host's own router. A neighbour that loads the gateway makes that seem longer, and only
@@ -435,9 +420,6 @@ impl Listed {
         }
         if place.finding.has_shortfall() {
             place.caps_until = 0;
-        }
-        if !place.finding.may_need_a_trace() {
-            place.finding.faults.get_or_insert_default().reach = Reach::default();
         }
         let old = std::mem::replace(&mut place.finding.faults.get_or_insert_default().hop, named);
         place.finding.faults.take_if(|it| it.told.is_none() && it.own.is_none() && it.delay == Micros::ZERO);

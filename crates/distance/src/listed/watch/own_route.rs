@@ -5,13 +5,13 @@
 //! only raise a suspicion, and the site keeps as much credit as the sender's own trace then shows.
 //!
 //! A router in the middle of a route may answer by a longer way back than the gateway does. So a trace spares only a site
-//! whose watchers see the listed route. It is also a cap on one that has left its anchor and whose gateway is silent.
+//! whose watchers see the listed route.
 
 use evencast_types::Instant;
 use rand::Rng;
 
-use super::finding::MOST_LOST;
 use super::{Errand, Job};
+use crate::gauge::Census;
 use crate::listed::credit::TOLERANCE;
 use crate::listed::places::{Key, Least, Place};
 use crate::listed::walk::probe_of;
@@ -21,14 +21,15 @@ use crate::{Micros, Ttl};
 
 /// Many lots share the hops before an anchor, so one check in this many asks those again.
 const CHECKS_TO_A_TRACE: u32 = 8;
-/// One check asks a hop this often at most, until two of its replies agree.
-const MOST_TRIES: u8 = 4;
+/// So many of a gateway's round trips all miss the quickest of two branches each way once in 30 times.
+const GATEWAY_FLOWS: u8 = 12;
 
 /// What one sender knows of its route to a gateway that watchers find delayed.
 #[derive(Default)]
 pub(super) struct OwnRoute {
     /// The gateway's round trips, less the delay. A queue that swings shows the route in only some of them.
     by_gateway: Least<24>,
+    samples: u8,
     /// The round trip to the deepest hop that answers.
     shown: Option<Micros>,
     /// Until a trace has ended, the gateway is believed.
@@ -40,8 +41,10 @@ pub(super) struct OwnRoute {
 
 impl OwnRoute {
     /// The cap of a place that no trace can spare.
-    pub fn by_gateway(&self, last_link: Micros) -> Option<Micros> {
-        Some(self.by_gateway.get()?.max(last_link))
+    pub fn by_gateway(&self, last_link: Micros, census: &Census) -> Option<Micros> {
+        let least = self.by_gateway.get()?;
+        let branch = if self.samples < GATEWAY_FLOWS { census.widest(least) } else { Micros::ZERO };
+        Some((least - branch).max(last_link))
     }
 
     /// The route may have grown.
@@ -57,41 +60,6 @@ impl OwnRoute {
     }
 }
 
-/// How far one sender's traces have shown its route to go, to a site that has left its anchor.
-#[derive(Default)]
-pub(super) struct Reach {
-    /// The depth of the deepest hop that answers, with its latest round trip.
-    last: Option<(Ttl, Micros)>,
-    /// That hop's round trips, and how many in a row have been in doubt.
-    rtts: Least<3>,
-    tries: u8,
-    /// The least of them, once two have agreed.
-    shown: Option<Micros>,
-    /// The first trace has had to wait behind those to other sites. Colluders can draw that out, so it must not pay.
-    is_overdue: bool,
-    has_had_a_turn: bool,
-    checked_at: Instant,
-}
-
-impl Reach {
-    pub fn get(&self) -> Option<Micros> {
-        self.shown.or(self.is_overdue.then_some(Micros::ZERO))
-    }
-
-    /// False if the hop must be asked again. A held reply is late by another amount each time, so two must agree.
-    fn sample(&mut self, depth: Ttl, rtt: Micros) -> bool {
-        let last = self.last.replace((depth, rtt)).filter(|it| it.0 == depth).map(|it| it.1);
-        self.rtts.is_outdated = last.is_none();
-        self.rtts.sample(rtt);
-        self.tries += 1;
-        let is_sure = last.is_some_and(|last| (last - rtt).abs() <= Micros::NOISE);
-        self.shown = if is_sure { self.rtts.get() } else { self.shown.min(Some(rtt)) };
-        let is_over = is_sure || self.tries >= MOST_TRIES;
-        self.tries *= u8::from(!is_over);
-        is_over
-    }
-}
-
 impl Listed {
     pub(in crate::listed) fn sample_gateway(&mut self, key: Key, rtt: Micros) {
         // In a large venue the check is a minute away, and a node that is starting would say `fair` before it.
@@ -99,6 +67,7 @@ impl Listed {
         let rtt = rtt - self.uplink.standing_queue() - self.places[&key].finding.delay();
         if let Some(route) = self.place(key).finding.own_route_mut() {
             route.by_gateway.sample(rtt);
+            route.samples = route.samples.saturating_add(1);
             route.first = if cannot_wait { route.by_gateway.get() } else { route.first };
         }
     }
@@ -114,30 +83,18 @@ impl Listed {
         anchor.is_none_or(|anchor| by_gateway + TOLERANCE < anchor + place.length())
     }
 
-    /// Whether the place has left its anchor, and neither a hop nor its gateway caps what its watchers leave it.
-    pub(super) fn rests_on_a_trace(&self, place: &Place) -> bool {
-        place.finding.reach().is_some() && place.misses > MOST_LOST && !self.is_exempt(place)
-    }
-
     /// Checks one of the anchor's places. It comes with the anchor's own turn, so that all senders together stay within
     /// that router's budget, and busy ones check first.
     pub(in crate::listed) fn check_own_route(&mut self, anchor: Key) {
         let station = &self.stations[&anchor];
         let places = station.places.iter().map(|key| (*key, &self.places[key]));
-        let is_suspect = |it: &Place| self.rests_on_a_trace(it) || self.may_be_shorter(it);
-        let checked_at = |Place { finding, .. }: &Place| {
-            finding.own_route().map(|it| it.checked_at).max(finding.reach().map(|it| it.checked_at))
-        };
-        let suspects = places.filter(|it| it.1.anchor().is_some() && is_suspect(it.1));
-        let Some((key, place)) = suspects.min_by_key(|it| checked_at(it.1)) else { return };
+        let suspects = places.filter(|it| it.1.anchor().is_some() && self.may_be_shorter(it.1));
+        let next = suspects.min_by_key(|it| it.1.finding.own_route().map(|it| it.checked_at));
+        let Some((key, place)) = next else { return };
         let Some(depth) = self.depth_to_check(place) else { return };
         let (now, query) = (self.now, probe_of(key, place.by_echo, self.rng.random()));
-        let finding = &mut self.place(key).finding;
-        if let Some(route) = finding.own_route_mut() {
+        if let Some(route) = self.place(key).finding.own_route_mut() {
             route.checked_at = now;
-        }
-        if let Some(reach) = finding.reach_mut() {
-            reach.checked_at = now;
         }
         self.ask_own_route(key, query.at(depth.max(Ttl::FIRST)));
     }
@@ -156,31 +113,20 @@ impl Listed {
     pub(super) fn handle_own_route(&mut self, key: Key, query: Query, heard: Option<Heard>) {
         let Some(place) = self.places.get(&key) else { return };
         let Some(anchor) = place.anchor() else { return };
-        let is_traced = match (place.finding.reach(), place.finding.own_route()) {
-            (Some(reach), _) => reach.shown.is_some(),
-            (None, Some(route)) => route.shown.is_some(),
-            (None, None) => return,
-        };
+        let Some(is_traced) = place.finding.own_route().map(|it| it.shown.is_some()) else { return };
         let (is_silent, heard) = (heard.is_none(), heard.filter(Heard::expired));
         if heard.is_none() && query.ttl > Ttl::FIRST {
             if is_silent && Some(query.ttl) >= self.depth_to_check(place) {
                 let is_wanted = !is_traced || self.rng.random_ratio(1, CHECKS_TO_A_TRACE);
                 if !is_wanted || self.now < self.watch.trace_at {
-                    let finding = &mut self.place(key).finding;
-                    if let Some(route) = finding.own_route_mut() {
+                    if let Some(route) = self.place(key).finding.own_route_mut() {
                         route.is_presumed = true;
-                    }
-                    if let Some(reach) = finding.reach_mut() {
-                        reach.is_overdue |= !reach.has_had_a_turn;
                     }
                     return self.review_place(key);
                 }
                 // After exactly one sweep, the same anchor's turn would come first every time.
                 let pause = self.sweeps.stations.period.mul_f64(self.rng.random_range(0.5..1.5));
                 self.watch.trace_at = self.now + pause;
-                if let Some(reach) = self.place(key).finding.reach_mut() {
-                    reach.has_had_a_turn = true;
-                }
             }
             return self.ask_own_route(key, query.at(query.ttl - 1));
         }
@@ -188,18 +134,12 @@ impl Listed {
         let reach = shown + TOLERANCE - self.census.widest(shown);
         let is_as_far = heard.is_some_and(|it| it.from == anchor.address)
             || self.stations[&anchor.address].floor().is_some_and(|it| it <= reach);
-        // The probe may have taken the slowest ECMP branch.
-        let least = (shown - self.census.widest(shown)).max(Micros::ZERO);
-        let finding = &mut self.place(key).finding;
-        match finding.own_route_mut() {
+        match self.place(key).finding.own_route_mut() {
             Some(route) if is_as_far => {
                 *route = OwnRoute { checked_at: route.checked_at, ..OwnRoute::default() }
             }
             Some(route) => (route.shown, route.first) = (Some(shown), None),
             None => {}
-        }
-        if finding.reach_mut().is_some_and(|reach| !reach.sample(query.ttl, least)) {
-            self.ask_own_route(key, query);
         }
         self.review_place(key);
     }
