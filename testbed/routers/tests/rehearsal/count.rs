@@ -85,8 +85,11 @@ fn gain_by_flooding_us(seed: u64) -> i64 {
 #[test]
 #[should_panic(expected = "open bug 88.1")]
 fn a_flood_hides_no_quicker_branch_at_all() {
-    let gain_us = gain_by_flooding_us(8820);
-    assert!(gain_us < MARGIN_US, "open bug 88.1: {gain_us} us");
+    // Any change to the probes moves the seeds on which it shows.
+    for seed in (8813..=8824).chain(8801..8813) {
+        let gain_us = gain_by_flooding_us(seed);
+        assert!(gain_us < MARGIN_US, "open bug 88.1: {gain_us} us on seed {seed}");
+    }
 }
 
 #[test]
