@@ -4,6 +4,7 @@
 //! slower cable, by which Linux then sends every reply. A prompt gateway caps both, so only other places are searched.
 //! What is found is only ever a cap.
 
+use std::net::Ipv4Addr;
 use std::sync::LazyLock;
 use std::time::Duration;
 
@@ -33,8 +34,11 @@ pub(super) struct Rivals {
     pub least: Least<FLOWS>,
     sent: u16,
     heard: u8,
-    /// A flow that has met a nearer router, that router's round trip, and how often the next has been asked.
-    candidate: Option<(Query, Micros, u8)>,
+    /// A flow that has met a nearer router, that router's reply, and how often the next has been asked.
+    candidate: Option<(Query, Heard, u8)>,
+    /// The router that only silence has shown to be the last, and one that has been found not to be.
+    presumed: Option<Ipv4Addr>,
+    refuted: Option<Ipv4Addr>,
 }
 
 impl Blank for Rivals {
@@ -113,12 +117,13 @@ impl Listed {
         let rivals = &mut place.rivals;
         let Some(heard) = heard else { return };
         rivals.heard = rivals.heard.saturating_add(1);
-        let known = floor.into_iter().chain(rivals.least.get()).chain(rivals.candidate.map(|it| it.1)).min();
+        let known =
+            floor.into_iter().chain(rivals.least.get()).chain(rivals.candidate.map(|it| it.1.rtt)).min();
         // The hop itself needs no look beyond it.
         if let Some(station) = place.station.filter(|&it| it == heard.from && heard.expired()) {
             self.handle_station_flow(station, query, Some(heard));
         } else if heard.expired() && known.is_some_and(|known| heard.rtt + Micros::NOISE < known) {
-            rivals.candidate = Some((query, heard.rtt, 0));
+            rivals.candidate = Some((query, heard, 0));
             self.look_beyond(key, query);
         }
     }
@@ -135,7 +140,7 @@ impl Listed {
     pub(super) fn handle_beyond_rival(&mut self, key: Key, query: Query, heard: Option<Heard>) {
         let Some(place) = self.places.get_mut(&key) else { return };
         let is_asked = |it: &&mut (Query, _, _)| it.0.to == query.to;
-        let Some((_, rtt, looks)) = place.rivals.candidate.as_mut().filter(is_asked) else {
+        let Some((_, rival, looks)) = place.rivals.candidate.as_mut().filter(is_asked) else {
             return;
         };
         *looks += 1;
@@ -145,10 +150,19 @@ impl Listed {
         // A member can flood its gateway to hide a quicker cable, and anybody can flood a router between the two. So
         // where the gateway answers at all, silence will do only for as much as a cable may save.
         let station = place.station.map(|it| &self.stations[&it]);
-        let is_a_cable = station.and_then(Station::floor).is_some_and(|hop| (hop - *rtt) * 5 <= hop);
+        let Heard { from, rtt, .. } = *rival;
+        // A held reply can make a router that is far nearer seem to lie at the end of a cable.
+        let is_a_cable = station.and_then(Station::floor).is_some_and(|hop| (hop - rtt) * 5 <= hop)
+            && place.rivals.refuted != Some(from);
+        let rivals = &mut *place.rivals;
         if heard.map_or(place.depth.is_none() || is_a_cable, |heard| heard.arrived()) {
-            let rtt = *rtt;
-            place.rivals.least.sample(rtt);
+            rivals.least.sample(rtt);
+            rivals.presumed = heard.is_none().then_some(from);
+        } else {
+            rivals.refuted = Some(from);
+            if rivals.presumed.take_if(|it| *it == from).is_some() {
+                rivals.least = Least::default();
+            }
         }
         place.rivals.candidate = None;
         self.review_place(key);
