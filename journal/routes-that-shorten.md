@@ -34,5 +34,10 @@ A station whose members all answer late on purpose is not lowered. It is timed o
 The last three rows are of another venue, so they do not show what their step gains alone. No honest member was ever over 1 ms late.
 The first step gave little, since the proof still waited for the crowd's spread. A budget is counted by the second, so a spread of under a second buys nothing.
 
+## A harm that it made lasting
+Under a late `subnet-moves-home`, 320 honest pairs of 100 nodes stayed up to 143 ms late. The colluders' subnets leave one anchor together, their members answer early, and the fall is carried over to that anchor, as designed.
+That lowered the other movers' credits too. So when their own gateways answered, no fall was seen, and they went on capping the anchor for its honest sites. A gateway's fall is now held against the anchor's round trip, and not against a credit that others can lower.
+The honest sites were then late for under 3 s. `subnets_that_leave_an_anchor_together_leave_its_other_sites_their_credit` holds that.
+
 ## Tests
 `a_long_route_that_shortens_stops_paying_within_a_second` in tests/attacks, and `listed::tests::shortcuts` for false answers.

@@ -15,5 +15,5 @@ Two of the four members colluded. By the code, the same two would do in a venue 
 **The cost, by reading.** A router that turns slow by less than the round trip of the link after it can pass for a queue, which makes near members late as in [112.3](112.3-longer-way-out-leaves-a-near-member-late.md).
 
 ## State
-Fixed, by the change first made in d6b21b35. `a_host_that_poses_as_the_last_hop_hides_no_queue` plays both tricks, and failed on both without it. It replaces the tester's script.
-In that script, at d6b21b35, the tenant was at most 0.6 ms early in one run, and 12 to 19 ms late in another. The script was not run again.
+Fixed, by the change first made in d6b21b35. `a_host_that_poses_as_the_last_hop_hides_no_queue` plays both tricks, and failed on both without it.
+The tester's script is now `queues.far_colluder_hides_a_tenants_queue` in tests/cases, with the same limits. In that script, at d6b21b35, the tenant was at most 0.6 ms early in one run, and 12 to 19 ms late in another. As a case, it passed once more.

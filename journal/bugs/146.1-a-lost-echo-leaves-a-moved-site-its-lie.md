@@ -1,10 +1,14 @@
-# 146.1: A sender that has yet to hear a moved site's gateway can credit its whole lie (open)
+# 146.1: A credit that is kept for want of samples ignores its watchers
 
 A model found it in the simulator, among 200 `internet` nodes under `hide-shortening+false-watch:lie=30ms:form=forges-its-inlet`, on seed 14631.
 
 In the first half minute, up to five of 5,100 pairs at a time had 15 ms too much credit, each for one to four seconds. None of those senders had a figure for the site's gateway yet, and the sampled ones gave no cause and still refused orders.
 It shows as much on wire 4, where the roster has no inlet and nothing is forged. So the knocks have no part in it.
 
+## The cause
+The gateway had no part in it. Those senders had just suspected a queue in their own uplink, and so forgotten their anchors' samples. A credit is kept while new samples are awaited, and only the gateway capped it meanwhile.
+It had been worked out while it was still withheld, so the first sight then released it whole, with the shortfall not taken off. A sender that takes orders forgets its samples too, when a queue turns out to be false.
+
 ## State
-It is open, and not traced. No sender that took orders was seen to do it, but nothing is known to rule that out.
-`a_site_that_forges_its_inlet_is_never_credited_its_lie` holds that part, and is expected to fail on the rest.
+It is fixed. A kept credit falls by whatever the shortfall grows. `a_site_that_forges_its_inlet_is_never_credited_its_lie` failed without that.
+A sender that has yet to find that its routes have branches can still be half a branch too high. In that run it was 5 ms, at senders that refused orders.

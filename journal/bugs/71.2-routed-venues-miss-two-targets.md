@@ -1,6 +1,6 @@
-# 71.2: With false watchers, a routed and listed venue misses two targets (open, no test in CI)
+# 71.2: With false watchers, a routed and listed venue misses two targets
 
-A tester, a model, found it at 7e3ac058. Figures are simulated, and are the worst of two new seeds. It is open.
+A tester, a model, found it at 7e3ac058. Figures are simulated, and are the worst of two new seeds.
 
 ```sh
 evencast sim attacks --attack hide-shortening+false-watch,far-address+false-watch --estimator anchor --vouch all \
@@ -68,5 +68,22 @@ On real Linux routers, seven of eight listed venues of 8 were fair, on seeds 145
 
 `a_router_that_answers_by_a_longer_way_back_earns_a_moved_site_nothing` plays the first three seeds. It was not run without the fix, so the first column is of `sim run`.
 
+## The fourth attempt: one look is no sight, and a silent gateway shows no end
+The guess above was wrong for seed 14506, whose sites have anchors. I printed what each sender knew of each pair that was over 500 us early.
+
+| Seed | What earned the credit | Now |
+|---|---|---|
+| 14506 | The sender's own look. It met a router three hops short of the gateway that answered 0.8 ms later than the anchor, by a longer way back, and took the route to be as listed | A sender's own look is a first sight only while it hears too few watchers. No pair was early in 60 s, against up to 14 pairs by 3.6 ms for 32 s |
+| 13210 | The gateway less the watchers' delay, 2 ms too high from 9 to 23 s. The delay had been told by then, so withholding the credit until the watchers speak would not have helped | That cap leaves out the widest branch until it has twelve samples |
+| 13202, with gateways that answer after 1.1 s | The sender's own trace. **129 pairs kept up to 17 ms**, which nobody had played on `routed` | A site that has left its anchor behind a silent gateway is adrift, and that trace is deleted |
+
+The last is the option that the third attempt took out. It now acts on what watchers tell, and not on a sender's own look. So the six tests of honest failovers, whose sender hears no watcher, still pass, and **they do not show its cost**.
+An honest site with a silent gateway, whose route bypasses an anchor that still answers, is late by its whole distance until it is listed afresh. It is told `anchor_left`. So is one whose lease lapses over 1 ms short of its anchor. One whose anchors have died is traced as before.
+
+| Other options for a silent gateway | Outcome |
+|---|---|
+| Credit the deepest hop if most watchers meet the same one | Not built. Most watchers can sit in one region, and then share a hop in the middle of the route |
+| Have the member prove that the hop is the last, by answering a probe that has two more hops to live | Not built. It is sound, but many hosts answer no probe, so the node would have to. That needs a frame with a TTL of its own |
+
 ## State
-**Open, for what the last table leaves.** The test with false watchers now passes, and has moved to `hidden_routes.rs`. A silent gateway has no delay to tell, so a site behind one can keep a lopsided hop's credit. An honest site that has failed over draws the same replies.
+It is fixed for sites that have an anchor. `hidden_routes.rs` holds seeds 14506 and 13202, which showed the figures above without the fixes. A site with no anchor and a silent gateway is [155.2](155.2-silent-gateway-with-no-anchor.md).

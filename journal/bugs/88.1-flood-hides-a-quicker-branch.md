@@ -27,3 +27,4 @@ Nothing can show a branch that no probe comes back from. `a_flood_hides_no_quick
 
 ## State
 **Open. A real attempt is not in the product.** The last fix above passed its own tests, but [was taken back](../routes-taken-back.md#taken-back-again) with those tests, since the changes that it came with failed three others. `a_flood_hides_no_quicker_branch_at_all` is expected to fail.
+After later changes to the probes, seeds 8814 to 8824 showed no gain and 8813 showed 582 us. Nothing had touched the cause, so the test now plays all 24 seeds until one shows it.
