@@ -137,11 +137,10 @@ impl Listed {
 
     /// A gateway that answers nothing caps nothing, so its members are asked in its place. That stops no liar, but an
     /// honest member does not read early by a fact that is wrong for this sender.
-    pub(super) fn ask_members(&mut self, key: Key, is_mute: bool) {
+    pub(super) fn ask_members(&mut self, key: Key) {
         for id in self.places[&key].members.clone() {
-            match self.roster.member(id).filter(|_| is_mute) {
-                Some(member) => self.send(Query::echo(*member.address.ip()), Task::Member(id)),
-                None => self.handle_member(id, None),
+            if let Some(member) = self.roster.member(id) {
+                self.send(Query::echo(*member.address.ip()), Task::Member(id));
             }
         }
     }
@@ -196,15 +195,16 @@ impl Listed {
         let is_stale = |it: &&Key| self.places[it].standing.credit.is_some_and(|credit| credit + NEWS > old);
         let stale: Vec<Key> = siblings.filter(|it| **it != key).filter(is_stale).copied().collect();
         stale.choose(&mut self.rng).into_iter().for_each(|&sibling| self.doubt_place(sibling));
-        self.follow_fall(members[0], old, new);
+        self.follow_fall(members[0], station, old, new);
     }
 
-    /// A router's round trip has fallen, and any other route may share the stretch that has shortened.
-    pub(super) fn follow_fall(&mut self, member: NodeId, old: Micros, new: Micros) {
+    /// A router's round trip has fallen, and any other route may share the stretch that has shortened. If it is a
+    /// gateway, it may instead have left the station that it was `behind`.
+    pub(super) fn follow_fall(&mut self, member: NodeId, behind: Option<Key>, old: Micros, new: Micros) {
         if !self.has_started {
             return;
         }
-        self.prove_shortcut(member, old - new);
+        self.prove_shortcut(member, behind, old - new);
         self.time_beside(old);
         self.search_beside(old);
         if self.now >= self.scouts.search_at {

@@ -13,6 +13,7 @@ use rand::seq::IteratorRandom;
 use super::Listed;
 use super::note::Note;
 use super::places::Key;
+use super::scouts::NEWS;
 use crate::Micros;
 
 /// A router's answer and the members' count together if they come within this time.
@@ -43,6 +44,8 @@ impl Hearsay {
 pub(super) struct Shortcut {
     saves: Micros,
     until: Instant,
+    /// Only gateways behind this station have shown it. Their subnets may have left it, so they show nothing of it.
+    but: Option<Key>,
 }
 
 impl Listed {
@@ -71,11 +74,12 @@ impl Listed {
     }
 
     /// A router, behind which `member` sits, has answered this much sooner than it did.
-    pub(super) fn prove_shortcut(&mut self, member: NodeId, saves: Micros) {
+    pub(super) fn prove_shortcut(&mut self, member: NodeId, behind: Option<Key>, saves: Micros) {
         let is_news = self.now >= self.shortcut.until;
         let known = if is_news { Micros::ZERO } else { self.shortcut.saves };
-        self.shortcut = Shortcut { saves: saves.max(known), until: self.now + TOGETHER };
-        if saves <= known {
+        let (was, but) = (self.shortcut.but, behind.filter(|_| is_news || self.shortcut.but == behind));
+        self.shortcut = Shortcut { saves: saves.max(known), until: self.now + TOGETHER, but };
+        if saves <= known && was == but {
             return;
         }
         let seconded = self.stations.iter().filter(|it| it.1.hearsay.is_seconded(self.now));
@@ -95,9 +99,22 @@ impl Listed {
         self.places[&place].station.is_some_and(|it| self.stations[&it].hearsay.cap.is_some())
     }
 
+    /// The station has answered in `rtt`. If that does not bear its members out, their gateways must be asked.
+    pub(super) fn settle_hearsay(&mut self, key: Key, rtt: Micros) {
+        let Some(station) = self.stations.get_mut(&key) else { return };
+        if std::mem::take(&mut station.hearsay).cap.is_some_and(|cap| cap + NEWS < rtt) {
+            let (places, spread) = (station.places.clone(), self.neighbours_spread());
+            for place in places {
+                self.hasten_gateway(place, spread);
+            }
+        }
+    }
+
     fn take_shortcut(&mut self, key: Key) {
         let station = self.stations.get_mut(&key).expect("the caller has found it");
-        let is_shown = self.now < self.shortcut.until && station.hearsay.is_seconded(self.now);
+        let is_shown = self.now < self.shortcut.until
+            && self.shortcut.but != Some(key)
+            && station.hearsay.is_seconded(self.now);
         let Some(floor) = station.floor().filter(|_| is_shown) else { return };
         station.hearsay.cap = Some(station.hearsay.least.max(floor - self.shortcut.saves));
         self.review_places(key);

@@ -430,10 +430,10 @@ impl Listed {
     }
 
     fn sample(&mut self, key: Key, rtt: Micros) {
+        self.settle_hearsay(key, rtt);
         let Some(station) = self.stations.get_mut(&key) else { return };
         let (rtt, census) = (rtt.max(Micros::ZERO), self.census);
         (station.spoilt, station.samples) = (0, station.samples + 1);
-        station.hearsay = Default::default();
         let Some(gauge) = &mut station.gauge else {
             station.gauge = Some(Gauge::new(rtt));
             if self.has_started {
@@ -501,7 +501,7 @@ impl Listed {
             self.count_moved(moved);
             let member = self.members_at(key).next().filter(|_| new < old);
             match member {
-                Some(member) => self.follow_fall(member, old, new),
+                Some(member) => self.follow_fall(member, None, old, new),
                 None => self.time_beside(old),
             }
         }
@@ -516,7 +516,9 @@ impl Listed {
             let query = probe_of(key, place.by_echo, self.rng.random());
             self.send(query, Task::Gateway(key));
         }
-        self.ask_members(key, is_mute && self.places[&key].facts.has_gateway);
+        if is_mute && self.places[&key].facts.has_gateway {
+            self.ask_members(key);
+        }
         // Only a trace can then show that the subnet has moved.
         if is_mute && self.has_started && (self.pace.is_tiny() || (self.pace.is_small() && is_asked)) {
             self.begin_trace(key);
@@ -564,6 +566,9 @@ impl Listed {
         }
         if misses > 0 {
             self.trace_afresh(key);
+        }
+        for id in self.places[&key].members.clone() {
+            self.handle_member(id, None);
         }
         self.notice_healing(query, misses);
         self.check_if_behind(key, has_fallen.then_some(heard.rtt));

@@ -48,7 +48,7 @@ fn early_answers_and_notes_move_nothing_until_a_router_has_shown_a_fall() {
 #[test]
 fn two_members_then_take_no_more_than_that_fall_and_only_until_their_station_is_timed() {
     let mut bench = with_liars();
-    bench.listed.prove_shortcut(NodeId(2), Micros(10_000));
+    bench.listed.prove_shortcut(NodeId(2), None, Micros(10_000));
     assert_eq!(credit_ms_after(&mut bench, &[LIARS[0]; 2]), 60);
     assert_eq!(credit_ms_after(&mut bench, &LIARS), 55);
     assert_eq!(bench.run(1).pop(), Some(Some(60)));
