@@ -37,7 +37,16 @@ The first step gave little, since the proof still waited for the crowd's spread.
 ## A harm that it made lasting
 Under a late `subnet-moves-home`, 320 honest pairs of 100 nodes stayed up to 143 ms late. The colluders' subnets leave one anchor together, their members answer early, and the fall is carried over to that anchor, as designed.
 That lowered the other movers' credits too. So when their own gateways answered, no fall was seen, and they went on capping the anchor for its honest sites. A gateway's fall is now held against the anchor's round trip, and not against a credit that others can lower.
-The honest sites were then late for under 3 s. `subnets_that_leave_an_anchor_together_leave_its_other_sites_their_credit` holds that.
+`subnets_that_leave_an_anchor_together_leave_its_other_sites_their_credit` holds that.
+
+The whole suite then found a gain of 3.9 ms under the same form, among 40. A mover's credit fell and came back, in two ways. The anchor's answer ended the fall that had been carried over to it, and a member's early answer stopped capping it as soon as its gateway was asked.
+
+| Mend, on seeds 1 to 3 | Gain once seen | Harm |
+|---|---|---|
+| Keep the fall until a later probe has timed the anchor, and have busy senders ask its gateways at once | 61 to 2,124 us | Up to 366 us |
+| **Kept:** gateways show nothing of the anchor that they were behind, and a member's answer caps it until its gateway has answered | 8 to 18 us | Under 10 us |
+
+Colluders behind a second anchor can still use such a fall, to make that anchor's sites late until it is timed.
 
 ## Tests
 `a_long_route_that_shortens_stops_paying_within_a_second` in tests/attacks, and `listed::tests::shortcuts` for false answers.
