@@ -92,8 +92,9 @@ pub struct Uplink {
     /// If it had answered: its least round trip, and the one that was vouched for.
     dead_anchor: Option<(Micros, Option<Micros>)>,
     has_started_over: bool,
-    /// While a farther router stands in for the silent hop past the exit: what was vouched for that hop.
-    stood_in_for: Option<Option<Micros>>,
+    /// While a farther router stands in for the silent hop past the exit: what was vouched for that hop, and its least
+    /// round trip.
+    stood_in_for: Option<(Option<Micros>, Option<Micros>)>,
     access: Option<Micros>,
     least: Option<Micros>,
     queue: Queue,
@@ -431,7 +432,7 @@ impl Uplink {
     /// Checks at a router past the exit whose least round trip has been `least`. Nothing vouches for the route to it, so
     /// only a rise counts as a queue.
     pub fn stand_in(&mut self, router: Ipv4Addr, least: Micros) {
-        self.stood_in_for = Some(self.vouched.take());
+        self.stood_in_for = Some((self.vouched.take(), self.least));
         (self.router, self.least, self.is_anchor, self.is_settled) = (Some(router), Some(least), true, true);
         (self.by_expiry, self.pinged, self.misses, self.lone_misses) = (false, None, 0, 0);
     }
@@ -441,8 +442,8 @@ impl Uplink {
     }
 
     fn return_to_hop(&mut self) {
-        self.vouched = self.stood_in_for.take().flatten();
-        (self.router, self.least, self.is_anchor, self.by_expiry) = (None, None, false, false);
+        (self.vouched, self.least) = self.stood_in_for.take().unwrap_or_default();
+        (self.router, self.is_anchor, self.by_expiry) = (None, false, false);
     }
 
     /// A router past the exit has answered `query`. If it leaves less room for a queue than the one that is asked ever

@@ -88,3 +88,24 @@ fn one_stall_is_forgotten_and_a_flicker_is_not() {
     assert_eq!(queue_after(&[2_400, 12_400, 2_400, 2_400]), Micros::ZERO);
     assert_eq!(queue_after(&[[2_400, 12_400].repeat(3), vec![2_400]].concat()), Micros(10_000));
 }
+
+#[test]
+fn a_hop_that_answers_again_after_a_stand_in_keeps_its_least_round_trip() {
+    const HOP: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 9);
+    let exit = Exit { to_hop: Some(Micros(200)), length: Some(Micros(200)), ..Exit::default() };
+    let mut uplink = Uplink::new(Instant::ZERO, exit, 1, 0.0);
+    let heard =
+        |rtt| Heard { from: HOP, kind: ReplyKind::Expired, rtt, hops_back: 1, serial: None, depth: None };
+    let queue_at = |uplink: &mut Uplink, rtt| {
+        for _ in 0..CHECKS_TO_STAND {
+            let now = uplink.poll_timeout();
+            uplink.poll(now, Some(Ipv4Addr::BROADCAST), 0.5);
+            uplink.handle_check(now, now, Some(heard(rtt)));
+        }
+        uplink.standing_queue()
+    };
+    assert_eq!(queue_at(&mut uplink, Micros(660)), Micros::ZERO);
+    uplink.stand_in(ANCHOR, Micros(5000));
+    uplink.handle_router(Query::echo(Ipv4Addr::BROADCAST).at(SECOND_HOP), heard(Micros(26_660)));
+    assert_eq!(queue_at(&mut uplink, Micros(26_660)), Micros(26_000));
+}
