@@ -159,6 +159,13 @@ impl Queue {
         self.depths.push((depth, now + QUEUE_LASTS));
     }
 
+    /// The greatest reading that counts as no queue. A long access link can hold every check near that limit. If it then
+    /// came and went, it would be taken off some routers' round trips and not off others'.
+    fn noise(&self) -> Micros {
+        let is_near_the_limit = self.latest.0 > Micros::ZERO && self.latest.0 <= Micros::NOISE * 2;
+        if is_near_the_limit { Micros(Micros::NOISE.0 / 2) } else { Micros::NOISE }
+    }
+
     fn read(&mut self, now: Instant, nth: usize) -> Option<Sight> {
         let Check { sent, own: Some(own), witness, reading: None, .. } = self.checks[nth] else {
             return None;
@@ -171,7 +178,8 @@ impl Queue {
         let stood = row.iter().copied().fold(own, Micros::min) * i32::from(row.len() == CHECKS_TO_STAND);
         let witness = if own <= stood + Micros::NOISE { None } else { witness? };
         let reading = witness.filter(|&it| it + Micros::NOISE < own).map_or(own, |it| it.max(stood));
-        let reading = if reading > Micros::NOISE { reading } else { Micros::ZERO };
+        let noise = self.noise();
+        let reading = if reading > noise { reading } else { Micros::ZERO };
         self.checks[nth].reading = Some(Some(reading));
 
         let mut readings = self.latest_of(|check| check.reading, KEPT);
@@ -184,7 +192,7 @@ impl Queue {
         } else {
             shown
         };
-        let believed = Some(reading.min(shown)).filter(|&it| it > Micros::NOISE).unwrap_or_default();
+        let believed = Some(reading.min(shown)).filter(|&it| it > noise).unwrap_or_default();
         // A stall drains, so its depth does not recur. A queue whose depth does, and that comes back, is a pulse.
         if believed > SLIGHT && level::recurs(believed, &readings) {
             let rest = self.recurred_at.replace(now).map(|at| now - at);

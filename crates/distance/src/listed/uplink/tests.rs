@@ -3,8 +3,8 @@ use crate::packet::ReplyKind;
 
 const ANCHOR: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 1);
 
-/// Runs checks that take these round trips, behind a link that is vouched for 1 ms, and returns the queue then.
-fn queue_after(round_trips_us: &[i32]) -> Micros {
+/// Runs checks that take these round trips, behind a link that is vouched for 1 ms.
+fn uplink_after(round_trips_us: &[i32]) -> (Uplink, Instant) {
     let exit = Exit { anchor: Some(ANCHOR), to_anchor: Some(Micros(2000)), ..Exit::default() };
     let (mut uplink, mut now) = (Uplink::new(Instant::ZERO, exit, 1, 0.0), Instant::ZERO);
     for &rtt in round_trips_us {
@@ -20,6 +20,11 @@ fn queue_after(round_trips_us: &[i32]) -> Micros {
         };
         uplink.handle_check(now, now, Some(heard));
     }
+    (uplink, now)
+}
+
+fn queue_after(round_trips_us: &[i32]) -> Micros {
+    let (mut uplink, now) = uplink_after(round_trips_us);
     uplink.is_vigilant = true;
     uplink.queue(now).max(uplink.faint_queue())
 }
@@ -108,4 +113,15 @@ fn a_hop_that_answers_again_after_a_stand_in_keeps_its_least_round_trip() {
     uplink.stand_in(ANCHOR, Micros(5000));
     uplink.handle_router(Query::echo(Ipv4Addr::BROADCAST).at(SECOND_HOP), heard(Micros(26_660)));
     assert_eq!(queue_at(&mut uplink, Micros(26_660)), Micros(26_000));
+}
+
+#[test]
+fn a_delay_at_the_limit_of_the_noise_does_not_come_and_go() {
+    let taken_off = |round_trips_us: &[i32]| {
+        let (uplink, now) = uplink_after(round_trips_us);
+        Micros(9000) - uplink.without_queue(now, Micros(9000), Micros(9000))
+    };
+    let at_the_limit = [&[2_400][..], &[2_870; 12], &[2_760]].concat();
+    assert_eq!(taken_off(&at_the_limit), Micros(360));
+    assert_eq!(taken_off(&[&at_the_limit[..], &[2_500, 2_760]].concat()), Micros::ZERO);
 }
