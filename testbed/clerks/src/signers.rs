@@ -8,6 +8,7 @@ use evencast_types::{
     Committee, Ending, KeyEnd, KeySpan, Member, NodeId, Roster, Rules, TapeEnd, TapeRules, WireSwitch,
 };
 
+#[derive(Clone)]
 pub struct Signers {
     /// By id, how often the member's key has been replaced. None once it has left.
     generations: Vec<Option<u8>>,

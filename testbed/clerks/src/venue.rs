@@ -249,6 +249,13 @@ impl Venue {
         }
     }
 
+    /// Gives that host a roster with the next one's number, but without the changes that are made after this call. Its
+    /// clerk then votes for blocks that name the next roster, and heeds nothing in it, as a false clerk could.
+    pub fn feign_next_roster_at(&mut self, at: usize) {
+        let roster = self.signers.clone().sign();
+        self.post(at, self.now + 1, Event::Input(Input::Roster(roster)));
+    }
+
     pub fn status(&self, at: usize) -> Option<Status> {
         self.hosts[at].status(self.now)
     }

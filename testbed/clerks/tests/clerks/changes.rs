@@ -268,10 +268,13 @@ fn a_restart_frees_a_clerk_that_waits_for_the_batch_of_a_block_that_is_given_up(
 }
 
 /// Four clerks keep the tape for successors of whom one never runs, and the key of clerk 1 has been replaced.
-fn awaiting_successors(hosts_told: &[usize], wire: WireSwitch) -> Venue {
+fn awaiting_successors(hosts_told: &[usize], feigner: Option<usize>, wire: WireSwitch) -> Venue {
     let mut venue = warm(on_wire(venue(43, 4, 4), wire));
     venue.signers.set_clerks([0, 9]);
     venue.sign_roster();
+    if let Some(at) = feigner {
+        venue.feign_next_roster_at(at);
+    }
     venue.signers.replace_key(1);
     venue.sign_roster_for(hosts_told.iter().copied());
     venue.run(4000);
@@ -280,7 +283,7 @@ fn awaiting_successors(hosts_told: &[usize], wire: WireSwitch) -> Venue {
 
 #[test]
 fn clerks_that_await_their_successors_bear_one_revocation_after_another() {
-    let mut venue = awaiting_successors(&[0, 1, 2, 3], WireSwitch::NEWEST);
+    let mut venue = awaiting_successors(&[0, 1, 2, 3], None, WireSwitch::NEWEST);
     venue.signers.replace_key(2);
     venue.sign_roster();
     (1..3).for_each(|at| venue.start(at));
@@ -293,11 +296,17 @@ fn clerks_that_await_their_successors_bear_one_revocation_after_another() {
 
 #[test]
 fn one_false_clerk_makes_no_second_tape_with_two_that_never_hear_of_their_revocations() {
-    // The false clerk may also pretend not to have heard of the first. The real clerk that plays it can do that only on
-    // wire 4, since on wire 5 it needs a roster to vote for the block that names it.
+    // The false clerk may also pretend not to have heard of the first. On wire 5, the real clerk that plays it needs some
+    // roster of that number to vote for the block that names it, so it gets one that revokes nothing.
     let (old, new) = (WireSwitch::default(), WireSwitch::NEWEST);
-    for (hosts_told, wire) in [(&[0, 2, 3][..], old), (&[0, 2], old), (&[0, 2, 3], new)] {
-        let mut venue = awaiting_successors(hosts_told, wire);
+    for (hosts_told, feigner, wire) in [
+        (&[0, 2, 3][..], None, old),
+        (&[0, 2], None, old),
+        (&[0, 2], Some(3), old),
+        (&[0, 2, 3], None, new),
+        (&[0, 2], Some(3), new),
+    ] {
+        let mut venue = awaiting_successors(hosts_told, feigner, wire);
         // Clerk 3 goes on with 1 and 2, and with 0, which alone hears of the second roster.
         venue.hosts[0].side = 1;
         let twin = twin_beyond_the_cut(&mut venue, 3);
