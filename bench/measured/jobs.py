@@ -16,7 +16,7 @@ ROUTED = f"{SMALL} {LISTED} --profile routed"
 POSTS = "--posts 80 --tried-posts 127 --borrow"
 NO_QUEUES = "host-only:without=queue-at-sender"
 AUCTIONS = f"{SIM} --nodes 200 --rate 20000 --seconds 2 {LISTED} --threads 1"
-SIZES = (100, 250, 1000, 4000, 10_000)
+SIZES = (100, 250, 1000, 4000)
 BURST = f"{SIM} --colluders 0 --estimator direct-ping --scenario testbed/sim/scenarios"
 CROWD = "--nodes 500 --rate 20000 --threads 1"
 BURSTS = {
@@ -36,6 +36,9 @@ SIMULATED = Table(
             f"--attack {NO_QUEUES} --no-twin"
             for nodes in SIZES
         },
+        # It takes most of a machine of 128 GiB, and would take more under attack.
+        "calm-10000": f"{SIM} --nodes 10000 --rate 20000 --seconds 0.3 {LISTED} --colluders 0 "
+        "--warm-up-limit 120 --threads 8",
         **{f"surge-{name}": f"{BURST}/{name}.toml {options}" for name, options in BURSTS.items()},
         "peak-no-queues": f"{PEAK} --attack {NO_QUEUES}",
         "peak-host-only": f"{PEAK} --attack host-only",
@@ -217,6 +220,8 @@ SIMULATED_CLERKS = Table(
             "hostile": "--seconds 30 --scenario hostile",
             "burst": "--seconds 12 --scenario burst --link-mbit-s 100",
             "quorum-returns": "--seconds 15 --scenario quorum-returns --link-mbit-s 100",
+            "cut-off": "--seconds 20 --scenario cut-off --nodes 1000 --rate 2000",
+            "slow": "--seconds 20 --slow 7 --nodes 1000 --rate 2000",
         }.items()
     },
     "log",
