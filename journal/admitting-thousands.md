@@ -54,7 +54,16 @@ At first both reviews contradicted some true facts, up to 4 among 1,800 sites. W
 
 Our first fix for the second dropped that objection altogether, and found none of the 20 wide subnets on `clean`, against 10. The fixes as they are find about as many lies as before: 905 of 1,200 on seeds 1 to 4, against 906.
 
-Those twelve venues now have no contradiction, where two had four each. Of 18 new ones, on seeds 5 to 10, two have some, both on `routed`. In one, four sites lose an anchor that is "not above the last link, or else slow". In the other, three last links are too long "unless the hop is slow". The model has slow routers that no provider states, which no probe can tell from those lies, but we have not checked that these are such. Up to 48 facts were only suspect, nearly all for slow hops. On seed 5 of `routed`, one router got 142 probes in a second, which is over the budget of 100 (157.1).
+Those twelve venues now have no contradiction, where two had four each. Of 18 new ones, on seeds 5 to 10, two have some, both on `routed`. In one, four sites lose an anchor that is "not above the last link, or else slow". In the other, three last links are too long "unless the hop is slow". The model has slow routers that no provider states, which no probe can tell from those lies, but we have not checked that these are such. Up to 48 facts were only suspect, nearly all for slow hops. That is bug 157.1.
+
+On seed 5 of `routed`, one router got 142 probes in a second, which is over the budget of 100. We guessed that it lay at several depths, and so in several lanes. A trace showed that all 142 were of one lane. A lane spaced the times at which its probes were due, but the one pace for all had fallen 21 s behind those times. As it caught up, by 2.5 s in one second, it squeezed the lane's gaps with it. A lane now also keeps its pace by the times at which its probes really leave.
+
+| Seed of `routed` | Most probes at a router in a second: before, after | Simulated seconds: before, after |
+|---|---|---|
+| 5 | 142, 42 | 500, 472 |
+| 10 | 97, 46 | 454, 457 |
+| 1 | 55, 55 | 468, 478 |
+| 3 | 57, 44 | 481, 464 |
 
 Apart from probing, `four_thousand_requests_make_one_roster` runs every command from the provider's signature to the signed roster. That took 114 s in all, with a debug build on a crowded machine.
 

@@ -29,6 +29,8 @@ const GAP_BELOW_AN_ANCHOR: Duration = Duration::from_millis(36);
 const GAP_ELSEWHERE: Duration = Duration::from_millis(50);
 /// A little longer than the prober itself keeps between its probes.
 const GAP_IN_ALL: Duration = Duration::from_micros(2200);
+/// A lane that is behind its turns may send this many probes more than its pace allows.
+const CATCH_UP: u32 = 2;
 /// Linux gives a prober one error a second, and keeps six.
 const GAP_AT_A_ROUTER: Duration = Duration::from_millis(1050);
 const BURST_AT_A_ROUTER: u32 = 4;
@@ -61,6 +63,19 @@ enum Lane {
     Router(Ipv4Addr, Option<Ipv4Addr>),
 }
 
+impl Lane {
+    /// The gap between its probes, and how many may go at once.
+    fn pace(self) -> (Duration, u32) {
+        match self {
+            Self::Address(_) => (GAP_AT_AN_ADDRESS, 1),
+            Self::Depth(_) => (GAP_AT_A_DEPTH, 1),
+            Self::Below(..) => (GAP_BELOW_AN_ANCHOR, 1),
+            Self::Elsewhere => (GAP_ELSEWHERE, 1),
+            Self::Router(..) => (GAP_AT_A_ROUTER, BURST_AT_A_ROUTER),
+        }
+    }
+}
+
 #[derive(Clone, Copy)]
 enum Known {
     Heard(Heard),
@@ -85,6 +100,7 @@ type Waiter = Sender<Option<Heard>>;
 
 struct Booking {
     query: Query,
+    lane: Lane,
     /// Another lane that it must pass after this one.
     then: Option<Lane>,
     waiter: Waiter,
@@ -95,6 +111,8 @@ struct State {
     prober: Prober<Waiter>,
     /// When each lane has rested from all that is booked in it.
     lanes: FxHashMap<Lane, Instant>,
+    /// When each lane has rested from all that it has sent. Probes that have missed their turns must not go together.
+    sent: FxHashMap<Lane, Instant>,
     /// By time, and then in the order of asking.
     booked: BTreeMap<(Instant, u64), Booking>,
     bookings: u64,
@@ -118,23 +136,30 @@ impl State {
 
     /// Takes the lane's next turn, and returns its time.
     fn take_turn(&mut self, lane: Lane) -> Instant {
-        let (gap, burst) = match lane {
-            Lane::Address(_) => (GAP_AT_AN_ADDRESS, 1),
-            Lane::Depth(_) => (GAP_AT_A_DEPTH, 1),
-            Lane::Below(..) => (GAP_BELOW_AN_ANCHOR, 1),
-            Lane::Elsewhere => (GAP_ELSEWHERE, 1),
-            Lane::Router(..) => (GAP_AT_A_ROUTER, BURST_AT_A_ROUTER),
-        };
+        let (gap, burst) = lane.pace();
         let rested = self.lanes.entry(lane).or_insert(self.now);
         let at = self.now.max(*rested - gap * (burst - 1));
         *rested = self.now.max(*rested) + gap;
         at
     }
 
-    fn book(&mut self, lane: Lane, booking: Booking) {
-        let at = self.take_turn(lane);
+    fn book(&mut self, booking: Booking) {
+        let at = self.take_turn(booking.lane);
         self.bookings += 1;
         self.booked.insert((at, self.bookings), booking);
+    }
+
+    /// Sends a probe whose turn has come, or puts it off until its lane has rested.
+    fn send(&mut self, number: u64, booking: Booking) {
+        let (now, (gap, _)) = (self.now, booking.lane.pace());
+        let rested = self.sent.entry(booking.lane).or_insert(now);
+        if *rested > now + gap * CATCH_UP {
+            self.booked.insert((*rested - gap * CATCH_UP, number), booking);
+            return;
+        }
+        *rested = now.max(*rested) + gap;
+        self.next_send = self.next_send.map(|it| it.max(now - GAP_AT_A_DEPTH) + GAP_IN_ALL);
+        self.prober.send(now, booking.query, PATIENCE, booking.waiter);
     }
 }
 
@@ -154,6 +179,7 @@ impl ProbeQueue {
             now,
             prober: Prober::new(source, &seed),
             lanes: FxHashMap::default(),
+            sent: FxHashMap::default(),
             booked: BTreeMap::new(),
             bookings: 0,
             next_send: None,
@@ -251,7 +277,7 @@ impl ProbeQueue {
         then: Option<Lane>,
     ) -> impl Future<Output = Option<Heard>> + use<> {
         let (waiter, answer) = oneshot::channel();
-        self.state.borrow_mut().book(lane, Booking { query, then, waiter });
+        self.state.borrow_mut().book(Booking { query, lane, then, waiter });
         answer.map(|answer| answer.ok().flatten())
     }
 
@@ -386,15 +412,11 @@ impl ProbeQueue {
         while let Some(first) = state.booked.first_entry().filter(|first| first.key().0 <= now)
             && state.next_send <= Some(now)
         {
-            match first.remove() {
-                booking if booking.waiter.is_canceled() => {}
-                booking @ Booking { then: Some(lane), .. } => {
-                    state.book(lane, Booking { then: None, ..booking })
-                }
-                Booking { query, waiter, .. } => {
-                    state.next_send = state.next_send.map(|it| it.max(now - GAP_AT_A_DEPTH) + GAP_IN_ALL);
-                    state.prober.send(now, query, PATIENCE, waiter);
-                }
+            let ((_, number), booking) = first.remove_entry();
+            match booking.then {
+                _ if booking.waiter.is_canceled() => {}
+                Some(lane) => state.book(Booking { lane, then: None, ..booking }),
+                None => state.send(number, booking),
             }
         }
         std::iter::from_fn(|| state.prober.poll_expired(now)).for_each(deliver);
@@ -438,6 +460,21 @@ mod tests {
                 desk.handle_icmp(now, &host_reply(&probe.packet).unwrap());
             }
         }
+    }
+
+    #[test]
+    fn probes_that_have_missed_their_turns_keep_their_lanes_pace() {
+        let began = Instant::from_nanos(1 << 40);
+        let desk = ProbeQueue::new("192.0.2.1:7400".parse().unwrap(), [0; 32], began);
+        let echo = Query::echo(Ipv4Addr::new(198, 51, 100, 1));
+        let _waiting = Vec::from_iter((0..200).map(|flow| desk.once(echo.repeated(flow))));
+        let (late, mut sent) = (began + Duration::from_secs(10), Vec::new());
+        while let Some(now) = desk.poll_timeout().map(|it| it.max(late)) {
+            desk.handle_timeout(now);
+            sent.extend(std::iter::from_fn(|| desk.poll_probe()).map(|_| now));
+        }
+        assert_eq!(sent.len(), 200);
+        assert!(sent.windows(45).all(|it| it[44] - it[0] >= Duration::from_secs(1)));
     }
 
     #[test]
