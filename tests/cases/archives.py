@@ -61,14 +61,10 @@ def give_up_blocks(later_orders):
     open_venue(7, CLERKS, small=range(8)), start_archive(1, 5), need(confirm(5), "an order")
     after_it = end_of(5)
     need(until(lambda: fill(5, 100) or status(5)["tape"]["first"] > after_it, 150), "a tape that has wrapped")
-    (
-        time.sleep(1),
-        block(apart([5, 6, 7], CLERKS)),
-        fill(1, later_orders),
-        time.sleep(1),
-        kill(*CLERKS),
-        block(),
-    )
+    time.sleep(1), block(apart([5, 6, 7], CLERKS))
+    # Node 1 can retire the later orders' first blocks in less time than the archive waits for node 5.
+    need(until(lambda: "1.sock" in (status("archive")["source"] or ""), 20), "an archive that follows node 1")
+    fill(1, later_orders), time.sleep(1), kill(*CLERKS), block()
     old = blocks("archive", 0, end_of("archive"))
     need(len(old) == end_of("archive") > end_of(5), ("an archive that is ahead", len(old), status("archive")))
     return old
