@@ -193,7 +193,8 @@ fn a_change_that_admits_nobody_does_not_stop_a_revocation_from_being_proposed() 
         venue.ok("venue vouch 127.0.0.0/24 --last-link-us 0");
         venue.ok(&format!("venue {step} --key s1.key --provider-asked"));
         let key = venue.ok("keygen new.key");
-        assert!(venue.ok(&format!("venue revoke b {key}")).contains("wrote revocation.toml"));
+        let said = venue.ok(&format!("venue revoke b {key}"));
+        assert!(said.contains("wrote revocation.toml") && said.ends_with("each command that file"), "{said}");
         for signer in signers {
             venue.ok(&format!("venue sign revocation.toml --key {signer}.key"));
         }

@@ -317,13 +317,16 @@ impl Open {
         super::signing::check_threshold(&self.chain, &terms)?;
         let (described, missing) = (describe(&self.chain, &amendment), list::missing(&terms.roster()));
         let admits = super::signing::admits(&amendment);
-        let next = match (file.display(), admits && super::signing::can_be_approved(&self.chain, &amendment))
-        {
-            (file, true) => format!(
-                "wrote {file}; each signer runs `evencast venue review`, then `approve`, and `sign` once enough have"
-            ),
-            (file, false) => format!("wrote {file}; each signer runs `evencast venue review`, then `sign`"),
+        let steps = match admits && super::signing::can_be_approved(&self.chain, &amendment) {
+            true => "`approve`, and `sign` once enough have",
+            false => "`sign`",
         };
+        let which =
+            if file == Path::new(super::venue::PROPOSAL) { "" } else { ", and gives each command that file" };
+        let next = format!(
+            "wrote {}; each signer runs `evencast venue review`, then {steps}{which}",
+            file.display()
+        );
         Proposal::new(&self.chain, amendment, self.statements).write(file)?;
         let parts: Vec<_> = [described, missing, next].into_iter().filter(|it| !it.is_empty()).collect();
         print(&parts.join("\n"))?;
