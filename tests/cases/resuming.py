@@ -7,7 +7,7 @@ from pathlib import Path
 
 import evencast
 
-from rig import BINARY, admit, block, confirm, ec, kill, need, one_way, ready, start, until, wipe
+from rig import BINARY, admit, block, confirm, ec, kill, need, one_way, ready, start, status, until, wipe
 
 HANDLED, PROXY, ORDER = Path("handled"), Path("proxy.sock"), "buy 10 at 99"
 
@@ -28,6 +28,7 @@ def case_after_keeps_a_lost_order():
         admit(n)
     ec("venue", "firm", "n1", "n2"), ec("venue", "clerks", "n3", "n4"), start(1, 2, 3, 4)
     need(ready(1, 2, 3, 4, limit=90), "a cold start")
+    need(until(lambda: status(3)["tape"]["clerks"] == 2, 30), "the founders' handover to the two clerks")
     PROXY.symlink_to("2.sock")
     command, writer = subscribe(), evencast.Writer("maker", ["unix:1.sock", "unix:2.sock"], lease_s=5)
     await_text("live"), writer.publish(b"first")
