@@ -44,7 +44,7 @@ pub(super) struct Ground {
     pub is_flooded: bool,
     /// The same, or the look at another site of the lot has found the station to make no errors.
     pub is_mute: bool,
-    /// The lot's probes that have drawn nothing since this site's silence began.
+    /// The lot's probes that have drawn nothing since the silence at this site began, or at another behind its station.
     pub silences: u32,
     /// The part of the lease that silence has used.
     pub patience_used: f64,
