@@ -44,6 +44,8 @@ pub(super) struct Ground {
     pub is_flooded: bool,
     /// The same, or the look at another site of the lot has found the station to make no errors.
     pub is_mute: bool,
+    /// Senders may have yet to count the site's first sight, so a watcher that has had one stands by it.
+    pub is_awaited: bool,
     /// The lot's probes that have drawn nothing since the silence at this site began, or at another behind its station.
     pub silences: u32,
     /// The part of the lease that silence has used.

@@ -11,6 +11,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use super::lane::{Crew, LEAK_AFTER};
+use super::line::FRONT;
 use super::{Errand, Job, Level, Site, control_addresses};
 use crate::Ttl;
 use crate::listed::places::Key;
@@ -26,8 +27,8 @@ const FLOWS: usize = 3;
 const MOST_SILENCES: u32 = 1000;
 /// Between two of one watcher's knocks, at all of its sites together.
 const SPACING: Duration = Duration::from_millis(4);
-/// Through a flood, the router's budget goes to this many of the wardens that have yet to see the site.
-const ABREAST: usize = 9;
+/// Most knocks are over after this long, even through a flood.
+pub(super) const TAKES: Duration = Duration::from_secs(25);
 
 pub(super) struct Knock {
     /// The flows that have yet to come in by an inlet. None is ever replaced, since a host that silences its router
@@ -62,28 +63,24 @@ impl Listed {
         Some(Knock { flows: flows.collect(), depth: None, silences: 0, due: look_at + AFTER_THE_LOOK })
     }
 
-    /// How many of the site's wardens rank above this node and have yet to see it.
-    fn place_in_line(&self, (nth, index): (usize, usize)) -> Option<usize> {
-        let duty = &self.watch.duties[nth];
-        let (place, tally) = (&self.places[&duty.sites[index].key], &self.watch.lots[&duty.lot].tally);
-        Some(place.finding.wardens?.ahead_of(tally.seat_of(self.me?)?, !tally.on(&place.members).clear()))
-    }
-
     pub(super) fn take_knock_turn(&mut self) {
         let now = self.now;
         while now >= self.watch.knock_at {
             let sites = self.watch.duties.iter().enumerate().flat_map(|(nth, duty)| {
                 duty.sites.iter().enumerate().map(move |(index, site)| ((nth, index), site))
             });
-            let due = sites.filter(|it| it.1.knock_at() <= now).map(|it| (self.place_in_line(it.0), it.0));
+            let due = sites
+                .filter(|it| it.1.knock_at() <= now)
+                .map(|(at, site)| (self.front(&self.watch.duties[at.0], site).1.unwrap_or(FRONT), at));
             let Some((in_line, at)) = due.min() else { return };
             self.knock(at, in_line);
         }
     }
 
-    fn knock(&mut self, at: (usize, usize), in_line: Option<usize>) {
+    fn knock(&mut self, at: (usize, usize), in_line: usize) {
         let (now, crew) = (self.now, self.crew(&self.watch.duties[at.0], Level::Last));
-        let Site { key, knock: Some(knock), desk, .. } = &mut self.watch.duties[at.0].sites[at.1] else {
+        let Site { key, knock: Some(knock), desk, sighted_at, .. } = &mut self.watch.duties[at.0].sites[at.1]
+        else {
             unreachable!("only a knock can be due")
         };
         let (key, jitter) = (*key, self.rng.random_range(0.8..1.2));
@@ -91,10 +88,10 @@ impl Listed {
         knock.due = now + PATIENCE;
         if knock.silences == 0 {
             desk.lane.take(now, crew, jitter);
-        } else if in_line >= Some(ABREAST) || self.places[&key].finding.unseen_part.is_some() {
+        } else if in_line >= FRONT || sighted_at.is_some() {
             return;
         } else {
-            let crew = Crew { seats: ABREAST, ..crew };
+            let crew = Crew { seats: FRONT, ..crew };
             knock.due = now;
             match knock.silences < LEAK_AFTER {
                 true => desk.lane.take(now, crew, jitter),

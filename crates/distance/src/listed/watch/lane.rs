@@ -16,6 +16,9 @@ const FLOOD_LASTS: Duration = Duration::from_secs(120);
 /// Linux lets one prober have six errors at once, and then one a second. The rest are left to this node's other probes.
 pub(super) const ERRORS: (u32, Duration) = (3, Duration::from_millis(1150));
 
+/// Of a budget, this much goes to first sights while any is awaited.
+const LINES_PART: f64 = 0.8;
+
 /// Those who share a lane.
 #[derive(Clone, Copy)]
 pub(super) struct Crew {
@@ -29,11 +32,16 @@ pub(super) struct Crew {
     /// The sites whose questions wait for it.
     pub sites: usize,
     pub is_tiny: bool,
+    /// They are the front of a [line](super::line), and not all of the watchers.
+    pub is_front: bool,
 }
 
 #[derive(Default)]
 pub(super) struct Lane {
     free_at: Instant,
+    /// The same for the front of a line, and until when the other probes leave most of the budget to that.
+    line_at: Instant,
+    yields_until: Instant,
     /// When the router has all its errors to spare again.
     rested_at: Instant,
     /// The other watchers that have told of a leak, and until when that counts: at this router, and at any that may be it.
@@ -64,6 +72,18 @@ impl Lane {
         self.free_at.max(self.rested_at - ERRORS.1 * (ERRORS.0 - 1))
     }
 
+    pub fn line_at(&self) -> Instant {
+        self.line_at.max(self.rested_at - ERRORS.1 * (ERRORS.0 - 1))
+    }
+
+    pub fn yield_to_line(&mut self, until: Instant) {
+        self.yields_until = until;
+    }
+
+    pub fn has_a_line(&self, now: Instant) -> bool {
+        now < self.yields_until
+    }
+
     pub fn is_flooded(&self, now: Instant) -> bool {
         self.has_leaked(now) || self.leaks.iter().any(|it| now < it.1)
     }
@@ -88,8 +108,13 @@ impl Lane {
     /// Books one probe. `jitter` is near 1.
     pub fn take(&mut self, now: Instant, crew: Crew, jitter: f64) {
         let pool = self.pool(now, crew, &self.nearby);
-        self.free_at =
-            self.free_at.max(now) + Duration::from_secs_f64(crew.seats as f64 / pool / crew.share * jitter);
+        let (part, free_at) = match (crew.is_front, self.has_a_line(now)) {
+            (true, _) => (LINES_PART, &mut self.line_at),
+            (false, true) => (1.0 - LINES_PART, &mut self.free_at),
+            (false, false) => (1.0, &mut self.free_at),
+        };
+        *free_at = now.max(*free_at)
+            + Duration::from_secs_f64(crew.seats as f64 / (pool * crew.share * part) * jitter);
     }
 
     /// Books one at the full pace of a flood, for a question that needs only a few dozen.
@@ -150,8 +175,15 @@ fn renew(leaks: &mut Vec<(NodeId, Instant)>, now: Instant, from: NodeId) {
 mod tests {
     use super::*;
 
-    const CREW: Crew =
-        Crew { seats: 31, has_quorum: true, tellers: 26, share: 1.0, sites: 1, is_tiny: false };
+    const CREW: Crew = Crew {
+        seats: 31,
+        has_quorum: true,
+        tellers: 26,
+        share: 1.0,
+        sites: 1,
+        is_tiny: false,
+        is_front: false,
+    };
 
     /// The probes a second of all 31 while they press on, and the seconds until the lease lapses.
     fn press(told_by: u16) -> (u32, u64) {

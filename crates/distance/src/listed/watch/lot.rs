@@ -63,9 +63,11 @@ impl Wardens {
         (seat + SEATS as u8 - self.first) % SEATS as u8
     }
 
-    /// How many of `seats` rank above `seat`.
-    pub fn ahead_of(self, seat: u8, seats: Seats) -> usize {
-        (0..SEATS as u8).filter(|&it| seats & 1 << it != 0 && self.rank(it) < self.rank(seat)).count()
+    /// Those of `seats`, by rank.
+    pub fn line(self, seats: Seats) -> impl Iterator<Item = u8> + Clone {
+        (0..SEATS as u8)
+            .map(move |rank| (self.first + rank) % SEATS as u8)
+            .filter(move |it| seats & 1 << it != 0)
     }
 
     /// Whether `seats` lead the other watchers by more than colluders could, down to some rank.

@@ -73,9 +73,15 @@ impl Listed {
 
     fn audit_crew(&self, level: Level, nth: usize) -> Crew {
         match level {
-            Level::Upper => {
-                Crew { seats: 1, has_quorum: false, tellers: 1, share: 0.1, sites: 1, is_tiny: false }
-            }
+            Level::Upper => Crew {
+                seats: 1,
+                has_quorum: false,
+                tellers: 1,
+                share: 0.1,
+                sites: 1,
+                is_tiny: false,
+                is_front: false,
+            },
             _ => self.crew(&self.watch.duties[nth], level),
         }
     }
