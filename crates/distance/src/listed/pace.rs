@@ -122,7 +122,8 @@ impl Pace {
         sweeps.traces.set_period(
             now,
             gap(
-                at_station / (PLACES_AT_A_HOP * self.traced_share).clamp(1.0, PLACES_AT_A_HOP / 3.0),
+                (at_station + self.rush())
+                    / (PLACES_AT_A_HOP * self.traced_share).clamp(1.0, PLACES_AT_A_HOP / 3.0),
                 places,
                 2.0 * SHORTEST_GAP,
             ),

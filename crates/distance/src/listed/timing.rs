@@ -464,7 +464,8 @@ impl Listed {
             }
             Shift::From(old) => self.handle_shift(key, old, rtt),
         }
-        if self.census.conclusion() == census.conclusion() {
+        let has_scattered = !before.is_borne_out() && self.count_scatter((rtt - before.floor).abs());
+        if self.census.conclusion() == census.conclusion() && !has_scattered {
             self.review_station(key);
         } else {
             self.review_all();
