@@ -95,6 +95,15 @@ impl Pace {
         (pools::EQUAL.max(cold) / self.members as f64 + newcomer, busy)
     }
 
+    /// What the senders leave a router's watchers: as a rule, and through a flood.
+    pub fn for_watchers(&self) -> [f64; 2] {
+        if self.is_small() {
+            return if self.is_tiny() { pools::WATCH_IF_TINY } else { pools::WATCH };
+        }
+        let timing = ((self.rates().0 + self.rush()) * self.members as f64).min(pools::FIRST.0);
+        [pools::WATCH[0], pools::WHOLE - timing - pools::BUSY - pools::IDLE_CHECKS - pools::SHARED_CHECKS]
+    }
+
     /// Gives `share` of the budget to this node's posts, and returns that in probes a second at one router.
     pub fn lend(&mut self, share: f64, is_new: bool) -> f64 {
         self.budget.lend(share, is_new);
@@ -117,6 +126,9 @@ impl Pace {
         let gap = |rate: f64, count: usize, shortest: f64| {
             Duration::from_secs_f64((1.0 / rate).max(count as f64 / NODE_MOST).max(shortest))
         };
+        for sweep in [&mut sweeps.stations, &mut sweeps.gateways, &mut sweeps.traces] {
+            sweep.pays_for_haste = !self.is_small() && !self.budget.fair;
+        }
         sweeps.stations.set_period(now, gap(at_station + self.rush(), stations, shortest[0]));
         sweeps.gateways.set_period(now, gap(at_gateway + self.rush(), places, shortest[1]));
         sweeps.traces.set_period(

@@ -23,7 +23,9 @@ pub const SHARED_CHECKS: f64 = 16.0;
 /// The same by busy senders, each of which wants 25.
 pub const VIGILANT_CHECKS: f64 = 200.0;
 
-/// Looks, knocks and audits by its watchers. The second is for a tiny venue, whose senders leave more room.
-pub const WATCH: [f64; 2] = [30.0, 60.0];
-/// The same once replies have leaked through a flood, which gives the router hundreds of times as much to do.
-pub const WATCH_IN_A_FLOOD: [f64; 2] = [190.0, 270.0];
+/// Looks, knocks and audits by its watchers: as a rule, and once replies have leaked through a flood, which gives the router
+/// hundreds of times as much to do. A tiny venue's senders leave more room.
+pub const WATCH: [f64; 2] = [30.0, 190.0];
+pub const WATCH_IF_TINY: [f64; 2] = [60.0, 270.0];
+/// All pools together, even then. In a large venue, the watchers get what timing and checks leave of this.
+pub const WHOLE: f64 = 300.0;

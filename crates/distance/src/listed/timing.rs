@@ -438,7 +438,9 @@ impl Listed {
             station.gauge = Some(Gauge::new(rtt));
             if self.has_started {
                 self.hasten_station(key, self.pace.joiner_spread());
-            } else if self.rng.random_range(0..self.stations.len()) < FOR_THE_CENSUS {
+            } else if self.rng.random_range(0..self.stations.len()) < FOR_THE_CENSUS
+                && (self.pace.is_small() || !self.census.is_taken())
+            {
                 self.hasten_station(key, self.sweeps.stations.period / 4);
             }
             return self.review_station(key);

@@ -21,6 +21,8 @@ pub struct Sweep {
     hand: u64,
     hand_at: Instant,
     pub period: Duration,
+    /// The hand stands still for each turn that is brought forward, so that those add nothing to the routers' load.
+    pub pays_for_haste: bool,
     pub out_of_turn: BTreeSet<(Instant, Station)>,
 }
 
@@ -51,7 +53,7 @@ impl Sweep {
         let travelled = ((now - self.hand_at).div_duration_f64(self.period) * LAP as f64) as u64;
         self.hand =
             self.turns.front().map_or(self.hand, |next| next.0.min(self.hand.saturating_add(travelled)));
-        (self.hand_at, self.period) = (now, period);
+        (self.hand_at, self.period) = (self.hand_at.max(now), period);
         self.plan();
     }
 
@@ -63,6 +65,10 @@ impl Sweep {
     /// The next station that is due, and whether it was brought forward.
     pub fn poll(&mut self, now: Instant) -> Option<(Station, bool)> {
         if self.out_of_turn.first().is_some_and(|it| it.0 <= now) {
+            if self.pays_for_haste {
+                self.hand_at += self.period / self.turns.len().max(1) as u32;
+                self.plan();
+            }
             return self.out_of_turn.pop_first().map(|it| (it.1, true));
         }
         let due = self.next_turn_at.filter(|&due| due <= now)?;

@@ -23,12 +23,13 @@ const AFTER_THE_LOOK: Duration = Duration::from_secs(2);
 /// A host does see a probe that takes an ECMP branch with fewer routers than the gateway's did. So many flows all do that
 /// for at most one watcher in nine.
 const FLOWS: usize = 3;
-/// A flood that lets one probe in a hundred through leaves a knock short of answers after so many once in 100 times.
-const MOST_SILENCES: u32 = 1000;
+/// A flood that lets one probe in a hundred through leaves a knock short of answers after so many once in 100 times. The
+/// second is for a router that is not flooded.
+const MOST_SILENCES: [u32; 2] = [1000, 4];
 /// Between two of one watcher's knocks, at all of its sites together.
 const SPACING: Duration = Duration::from_millis(4);
-/// Most knocks are over after this long, even through a flood.
-pub(super) const TAKES: Duration = Duration::from_secs(25);
+/// Most knocks are over after this long.
+pub(super) const TAKES: Duration = Duration::from_secs(15);
 
 pub(super) struct Knock {
     /// The flows that have yet to come in by an inlet. None is ever replaced, since a host that silences its router
@@ -37,6 +38,8 @@ pub(super) struct Knock {
     /// The gateway's, by its quote of a probe.
     depth: Option<Ttl>,
     silences: u32,
+    /// The router has made that quote at once. Silence then means that a flow has expired at another, perhaps the anchor.
+    is_prompt: bool,
     due: Instant,
 }
 
@@ -60,7 +63,13 @@ impl Listed {
         let chosen: Vec<_> = addresses.choose_multiple(&mut self.rng, FLOWS).collect();
         let flows =
             chosen.into_iter().cycle().take(FLOWS).map(|&to| Query::closed_port(to, self.rng.random()));
-        Some(Knock { flows: flows.collect(), depth: None, silences: 0, due: look_at + AFTER_THE_LOOK })
+        Some(Knock {
+            flows: flows.collect(),
+            depth: None,
+            silences: 0,
+            is_prompt: false,
+            due: look_at + AFTER_THE_LOOK,
+        })
     }
 
     pub(super) fn take_knock_turn(&mut self) {
@@ -86,7 +95,7 @@ impl Listed {
         let (key, jitter) = (*key, self.rng.random_range(0.8..1.2));
         // A router that is not flooded answers the first try, so that is waited for.
         knock.due = now + PATIENCE;
-        if knock.silences == 0 {
+        if knock.silences == 0 || knock.is_prompt {
             desk.lane.take(now, crew, jitter);
         } else if in_line >= FRONT || sighted_at.is_some() {
             return;
@@ -108,13 +117,14 @@ impl Listed {
         let Some(knock) = slot else { return };
         let Some(heard) = heard else {
             knock.silences += 1;
-            return drop(slot.take_if(|it| it.silences >= MOST_SILENCES));
+            return drop(slot.take_if(|it| it.silences >= MOST_SILENCES[usize::from(it.is_prompt)]));
         };
         desk.lane.count_error(self.now);
         knock.due = self.now;
         let site = self.roster.site(self.places[key].members[0]);
         if query.ttl == Ttl::FULL && heard.arrived() {
             knock.depth = knock.depth.or(heard.depth);
+            knock.is_prompt = knock.silences == 0;
         } else if heard.expired() && site.is_some_and(|it| it.inlets.contains(&heard.from)) {
             knock.flows.retain(|it| it.at(query.ttl) != query);
         } else {

@@ -4,8 +4,6 @@ use std::time::Duration;
 
 use evencast_types::{Instant, NodeId};
 
-use crate::listed::pools::{WATCH, WATCH_IN_A_FLOOD};
-
 /// A flood that lets one probe in a hundred through stops this many of theirs in a row once in 23,000 times.
 const CALM_LEASE: f64 = 1000.0;
 /// It stops the second number of one watcher's once in 20 times. One that cannot hear the others needs the first.
@@ -32,6 +30,8 @@ pub(super) struct Crew {
     /// The sites whose questions wait for it.
     pub sites: usize,
     pub is_tiny: bool,
+    /// What the router's senders leave its watchers: as a rule, and through a flood.
+    pub pools: [f64; 2],
     /// They are the front of a [line](super::line), and not all of the watchers.
     pub is_front: bool,
 }
@@ -100,7 +100,7 @@ impl Lane {
     /// cannot raise it far for each site that they own. In a tiny venue one is enough, since there everyone knows which lots share a router.
     fn pool(&self, now: Instant, crew: Crew, leaks: &[(NodeId, Instant)]) -> f64 {
         let told = leaks.iter().filter(|it| now < it.1).count() as f64 / (crew.seats / 3 + 1) as f64;
-        let (calm, flood) = (WATCH[usize::from(crew.is_tiny)], WATCH_IN_A_FLOOD[usize::from(crew.is_tiny)]);
+        let [calm, flood] = crew.pools;
         let is_sure = self.has_leaked(now) || (crew.is_tiny && told > 0.0);
         calm + (flood - calm) * if is_sure { 1.0 } else { (told.powi(2) * crew.sites as f64).min(1.0) }
     }
@@ -119,11 +119,7 @@ impl Lane {
 
     /// Books one at the full pace of a flood, for a question that needs only a few dozen.
     pub fn take_in_haste(&mut self, now: Instant, crew: Crew, jitter: f64) {
-        self.take(
-            now,
-            crew,
-            jitter * self.pool(now, crew, &self.nearby) / WATCH_IN_A_FLOOD[usize::from(crew.is_tiny)],
-        );
+        self.take(now, crew, jitter * self.pool(now, crew, &self.nearby) / crew.pools[1]);
     }
 
     /// The last probe went past the router.
@@ -161,7 +157,7 @@ impl Lane {
             return f64::from(self.silences.all.wrapping_sub(before.all)) / CALM_LEASE;
         }
         // A lease takes as long at any pace, so false word of a leak does not stretch it.
-        let pace = self.pool(now, crew, &self.leaks) / WATCH_IN_A_FLOOD[usize::from(crew.is_tiny)];
+        let pace = self.pool(now, crew, &self.leaks) / crew.pools[1];
         f64::from(own) / FLOOD_LEASES[usize::from(crew.has_quorum)] / pace
     }
 }
@@ -182,6 +178,7 @@ mod tests {
         share: 1.0,
         sites: 1,
         is_tiny: false,
+        pools: [30.0, 190.0],
         is_front: false,
     };
 

@@ -8,6 +8,7 @@ use rand::Rng;
 use super::{HUSH_LASTS, MOST_ASIDE, Open, SPARE_WAIT};
 use crate::Micros;
 use crate::listed::note::Note;
+use crate::listed::pools;
 use crate::listed::scouts::NEWS;
 use crate::listed::watch::audit::Ruling;
 use crate::listed::watch::lane::{Crew, ERRORS};
@@ -80,6 +81,7 @@ impl Listed {
                 share: 0.1,
                 sites: 1,
                 is_tiny: false,
+                pools: pools::WATCH,
                 is_front: false,
             },
             _ => self.crew(&self.watch.duties[nth], level),
