@@ -37,7 +37,7 @@ impl Listed {
     pub(super) fn front(&self, duty: &Duty, site: &Site) -> (Seats, Option<usize>) {
         let (place, tally) = (&self.places[&site.key], &self.watch.lots[&duty.lot].tally);
         let Some(wardens) = place.finding.wardens else { return (0, None) };
-        let front = wardens.line(tally.on(&place.members).unseen).take(FRONT);
+        let front = wardens.line(tally.on(&place.members).yet_to_see()).take(FRONT);
         let own = self.me.and_then(|me| tally.seat_of(me));
         (front.clone().fold(0, |seats, seat| seats | 1 << seat), front.map(Some).position(|seat| seat == own))
     }
