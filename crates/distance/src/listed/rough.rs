@@ -15,7 +15,7 @@ const SCATTERS: i32 = 2;
 impl Listed {
     /// A sample has differed by this much from the least before it. True if that lowers the rough credits.
     pub(super) fn count_scatter(&mut self, scatter: Micros) -> bool {
-        let is_news = scatter > self.scatter + Micros::NOISE;
+        let is_news = !self.pace.is_small() && scatter > self.scatter + Micros::NOISE;
         self.scatter = if is_news { scatter } else { self.scatter };
         is_news
     }
