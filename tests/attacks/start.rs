@@ -74,3 +74,42 @@ fn a_false_inlet_pays_for_under_two_minutes() {
     let [paid_until_s, _] = paid_until_s(&options, 130);
     assert!(paid_until_s.is_some_and(|it| it < 120), "{paid_until_s:?}");
 }
+
+/// The most honest peers that one honest sender gives no credit.
+fn most_uncredited(simulation: &Simulation<StandIn>) -> usize {
+    let honest = || simulation.nodes().filter(|&it| !simulation.colludes(it));
+    let lacks = |from, to| from != to && simulation.core(from).unwrap().estimator().one_way(to).is_none();
+    honest().map(|from| honest().filter(|&to| lacks(from, to)).count()).max().unwrap()
+}
+
+/// Many sites of `internet` have no inlet, or one that ECMP hides from a knock.
+#[test]
+fn flooded_sites_are_seen_in_half_a_minute_and_within_the_budget() {
+    let attack = listed("host-only:without=queue-at-sender");
+    let options = RunOptions { profile: ProfileName::Internet, nodes: 200, seed: 15612, ..attack };
+    let mut simulation = cold_start(&options, Variant::Attacked);
+    simulation.warm_up_within(30..=30, |_, _| ());
+    assert_eq!(most_uncredited(&simulation), 0);
+    let probes = simulation.probe_rates().router_max;
+    assert!(probes <= 350, "{probes} a second");
+}
+
+/// Its routers hold one reply in five for up to 32 ms.
+#[test]
+fn a_first_sample_earns_a_credit_that_is_never_too_high() {
+    let options = RunOptions { profile: ProfileName::Noisy, nodes: 200, ..listed("flood-router:lie=30ms") };
+    let mut simulation = cold_start(&options, Variant::Attacked);
+    let mut rough = 0;
+    for _ in 0..12 {
+        simulation.warm_up_within(1..=1, |_, _| ());
+        for from in simulation.nodes().filter(|&it| !simulation.colludes(it)) {
+            let estimator = simulation.core(from).unwrap().estimator();
+            for to in simulation.nodes().filter(|&to| estimator.is_rough(to)) {
+                let due = Duration::from_nanos(simulation.network().last_router_ns(from.into(), to.into()));
+                assert!(estimator.one_way(to) <= Some(due + Duration::from_micros(300)), "{from} to {to}");
+                rough += usize::from(estimator.one_way(to).is_some());
+            }
+        }
+    }
+    assert!(rough > 1000, "{rough}");
+}

@@ -86,3 +86,30 @@ impl Sweep {
             .min(self.next_turn_at.unwrap_or(Instant::NEVER))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many turns 100 stations get in one period of 10 s, if each turn of the hand brings another forward.
+    fn turns(pays_for_haste: bool) -> usize {
+        let mut sweep = Sweep { period: Duration::from_secs(10), pays_for_haste, ..Sweep::default() };
+        for nth in 0..100 {
+            sweep.insert(Instant::ZERO, nth * (u32::MAX / 100), nth.into());
+        }
+        let mut turns = 0;
+        for now in (0..1000).map(|tick| Instant::ZERO + Duration::from_millis(tick * 10)) {
+            sweep.set_period(now, sweep.period);
+            while let Some((station, is_hastened)) = sweep.poll(now) {
+                sweep.out_of_turn.extend((!is_hastened).then_some((now, station)));
+                turns += 1;
+            }
+        }
+        turns
+    }
+
+    #[test]
+    fn turns_that_are_brought_forward_add_nothing_to_a_sweep_that_pays_for_them() {
+        assert_eq!([turns(false), turns(true)], [200, 100]);
+    }
+}
