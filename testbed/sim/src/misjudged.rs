@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use evencast_proto::crypto::Suite;
+use evencast_proto::fairness::{Claim, Reason};
 use evencast_types::NodeId;
 use serde::Serialize;
 
@@ -31,10 +32,11 @@ impl<S: Suite> Simulation<S> {
         let mut reasons = BTreeMap::new();
         for &id in self.roster.ids().iter().filter(|&&id| !self.colludes(id)) {
             let Some(core) = self.core(id) else { continue };
-            let estimator = core.estimator();
-            let reason = match estimator.readiness() {
-                evencast_distance::Readiness::Fair => core.reasons().next().map(|it| it.to_string()),
-                _ => Some(estimator.verdict(id).evidence),
+            // A borrower needs no estimates of its own.
+            let reason = match core.reasons().next() {
+                None if core.claim() != Claim::Surveying => None,
+                None | Some(Reason::Estimates(_)) => Some(core.estimator().verdict(id).evidence),
+                Some(reason) => Some(reason.to_string()),
             };
             if let Some(reason) = reason {
                 *reasons.entry(reason).or_default() += 1;

@@ -21,8 +21,10 @@ pub struct Sweep {
     hand: u64,
     hand_at: Instant,
     pub period: Duration,
-    /// The hand stands still for each turn that is brought forward, so that those add nothing to the routers' load.
+    /// The hand pauses for a turn that is brought forward, so that those add little to the routers' load. It pauses only once
+    /// between two of its own turns, so nothing can stop it.
     pub pays_for_haste: bool,
+    has_paused: bool,
     pub out_of_turn: BTreeSet<(Instant, Station)>,
 }
 
@@ -65,8 +67,8 @@ impl Sweep {
     /// The next station that is due, and whether it was brought forward.
     pub fn poll(&mut self, now: Instant) -> Option<(Station, bool)> {
         if self.out_of_turn.first().is_some_and(|it| it.0 <= now) {
-            if self.pays_for_haste {
-                self.hand_at += self.period / self.turns.len().max(1) as u32;
+            if self.pays_for_haste && !std::mem::replace(&mut self.has_paused, true) {
+                self.hand_at += self.period / self.turns.len().max(1) as u32 / 2;
                 self.plan();
             }
             return self.out_of_turn.pop_first().map(|it| (it.1, true));
@@ -75,6 +77,7 @@ impl Sweep {
         let (place, station) = self.turns.pop_front()?;
         // After a stall the hand goes on from where it was, without a rush to catch up.
         (self.hand, self.hand_at) = (place, due.max(now - Duration::from_millis(20)));
+        self.has_paused = false;
         self.add_turn((place + LAP, station));
         Some((station, false))
     }
@@ -109,7 +112,7 @@ mod tests {
     }
 
     #[test]
-    fn turns_that_are_brought_forward_add_nothing_to_a_sweep_that_pays_for_them() {
-        assert_eq!([turns(false), turns(true)], [200, 100]);
+    fn turns_that_are_brought_forward_slow_a_sweep_that_pays_for_them() {
+        assert_eq!([turns(false), turns(true)], [200, 134]);
     }
 }

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use evencast_types::Instant;
+use smallvec::SmallVec;
 
 use super::lane::Crew;
 use super::tally::Seats;
@@ -14,6 +15,8 @@ use crate::listed::{Listed, PATIENCE};
 
 /// With 15% colluding, those that never look fill so long a front for one site in a thousand. A longer one wastes answers.
 pub(super) const FRONT: usize = 7;
+/// So many sites' fronts hold about two thirds of the watchers.
+const SITES_ABREAST: usize = 4;
 /// The other watchers hear of a sight at once. Every sender has heard of it after this long.
 const SIGHT_TRAVELS: Duration = Duration::from_secs(20);
 
@@ -57,16 +60,16 @@ impl Listed {
         if now < duty.line_due(now) {
             return;
         }
+        // Answers that are spread over many sites would leave them all waiting until the last.
+        let tally = &self.watch.lots[&duty.lot].tally;
+        let is_in_line = |it: &(usize, &Site)| it.1.sighted_at.is_none() && now >= it.1.joins_line_at;
+        let mut sites: SmallVec<[_; 16]> = duty.sites.iter().enumerate().filter(is_in_line).collect();
+        sites.sort_by_cached_key(|(_, site)| (-tally.on(&self.places[&site.key].members).lead(), site.key));
         let (mut all, mut own) = (0, None);
-        for (index, site) in duty.sites.iter().enumerate() {
-            if site.sighted_at.is_none() && now >= site.joins_line_at {
-                let (seats, place) = self.front(duty, site);
-                all |= seats;
-                own = own
-                    .into_iter()
-                    .chain(place.filter(|_| site.look.next_at() <= now).zip(Some(index)))
-                    .min();
-            }
+        for (index, site) in sites.into_iter().take(SITES_ABREAST) {
+            let (seats, place) = self.front(duty, site);
+            all |= seats;
+            own = own.into_iter().chain(place.filter(|_| site.look.next_at() <= now).zip(Some(index))).min();
         }
         let seats = (all.count_ones() as usize).max(FRONT);
         let crew = Crew { seats, is_front: true, ..self.crew(duty, Level::Before) };
