@@ -30,7 +30,9 @@ impl Listed {
         let is_first = place.standing.credit.is_none() || place.standing.is_rough;
         let is_wanted =
             progress == Progress::Waiting && is_first && self.me.is_some() && !self.pace.is_small();
-        if !is_wanted || !self.census.is_taken() || !self.has_met_its_caps(place) {
+        let has_grounds =
+            self.has_met_its_caps(place) || (place.standing.is_rough && place.station.is_none());
+        if !is_wanted || !self.census.is_taken() || !has_grounds {
             return None;
         }
         let evidence = self.heed_finding(place, self.evidence(place, station)?);
