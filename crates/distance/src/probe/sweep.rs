@@ -102,11 +102,11 @@ mod tests {
         }
         let mut turns = 0;
         for now in (0..1000).map(|tick| Instant::ZERO + Duration::from_millis(tick * 10)) {
-            sweep.set_period(now, sweep.period);
             while let Some((station, is_hastened)) = sweep.poll(now) {
                 sweep.out_of_turn.extend((!is_hastened).then_some((now, station)));
                 turns += 1;
             }
+            sweep.set_period(now, sweep.period);
         }
         turns
     }
