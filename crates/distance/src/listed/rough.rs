@@ -30,9 +30,7 @@ impl Listed {
         let is_first = place.standing.credit.is_none() || place.standing.is_rough;
         let is_wanted =
             progress == Progress::Waiting && is_first && self.me.is_some() && !self.pace.is_small();
-        let has_grounds =
-            self.has_met_its_caps(place) || (place.standing.is_rough && place.station.is_none());
-        if !is_wanted || !self.census.is_taken() || !has_grounds {
+        if !is_wanted || !self.census.is_taken() || !self.has_met_its_caps(place) {
             return None;
         }
         let evidence = self.heed_finding(place, self.evidence(place, station)?);

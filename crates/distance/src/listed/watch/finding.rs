@@ -124,11 +124,6 @@ impl Finding {
         self.shortfall().is_some()
     }
 
-    /// Whether its watchers have seen all of its route, and have it in sight.
-    pub fn is_whole(&self) -> bool {
-        self.unseen_part == Some(Micros::ZERO) && self.is_seen
-    }
-
     /// Whether watchers hold a shortfall or a delay against it.
     pub fn has_faults(&self) -> bool {
         self.faults.is_some()
