@@ -18,8 +18,7 @@ use crate::post::{Fitness, FleetStatus, PostStatus};
 const DIM_PARTS: usize = 4;
 
 impl<S: Suite> Fleet<S> {
-    /// A post that is out is no fault while a spare stands beside it. Nor are slow posts while they serve only a few peers,
-    /// since among dozens some neighbour can always keep a queue in front of one.
+    /// A post that is out is no fault while a spare stands beside it.
     pub(super) fn finds_fault(&self, now: Instant) -> bool {
         let has_spare = |out: &Outpost<S>| {
             let fit =
@@ -28,15 +27,14 @@ impl<S: Suite> Fleet<S> {
                 .filter_map(|post| self.geometry.between_us(post.number, out.number))
                 .any(|us| us <= METRO_US)
         };
-        let is_missed = |post: &Outpost<S>| {
-            let is_awaited = post.is_joining && post.is_replacement;
-            let is_out = post.is_out(now) || is_awaited || post.is_set_aside(self.is_dense);
-            is_out && !post.serves() && !has_spare(post)
+        let is_at_fault = |post: &Outpost<S>| match post.serves() {
+            true => post.is_impaired() || post.sends_late(),
+            false => {
+                let is_awaited = post.is_joining && post.is_replacement;
+                (post.is_out(now) || is_awaited || post.is_set_aside(self.is_dense)) && !has_spare(post)
+            }
         };
-        let is_slow = |post: &&Outpost<S>| post.serves() && (post.is_impaired() || post.sends_late());
-        is_many(self.posts.iter().filter(is_slow).map(|post| post.peers).sum(), self.wards.len())
-            || self.posts.iter().any(is_missed)
-            || (self.has_posts() && !self.clock.state().is_tight())
+        self.posts.iter().any(is_at_fault) || (self.has_posts() && !self.clock.state().is_tight())
     }
 
     /// Some host cannot do its part. The owner sees that by itself, so no member can feign it. A post that only sends late
