@@ -46,7 +46,7 @@ pub(super) struct Ground {
     pub is_mute: bool,
     /// Senders may have yet to count the site's first sight, so a watcher that has had one stands by it.
     pub is_awaited: bool,
-    /// The lot's probes that have drawn nothing since the silence at this site began, or at another behind its station.
+    /// The lot's probes that have drawn nothing since this site's silence began.
     pub silences: u32,
     /// The part of the lease that silence has used.
     pub patience_used: f64,
