@@ -154,15 +154,14 @@ impl Cores {
     /// The kernel leaves threads queued on one core while others idle, so if the lab has the machine to itself
     /// a node's core thread and each of its senders keep to different ones.
     pub fn seat(&self, place: usize, thread: u32, name: &str) {
-        let mode = std::env::var("SEAT").unwrap_or_default();
         let sender = name.strip_prefix("evencast-send").and_then(|rank| rank.parse::<usize>().ok());
         let turn = if name == "evencast-core" { Some(place) } else { sender.map(|rank| place + 1 + rank) };
         // A thread starts on the cores of the one that made it.
-        let _ = match turn.filter(|_| self.spin && self.alone && !self.is_flat && !mode.contains("free")) {
+        let _ = match turn.filter(|_| self.spin && self.alone && !self.is_flat) {
             Some(turn) => pin_thread(thread, &[self.daemons[turn % self.daemons.len()]]),
             None => pin_thread(thread, &self.daemons),
         };
-        if mode.contains("all") && sender.is_none() || !mode.contains("none") && matches!(name, "evencast-core" | "evencast-check") && !self.is_flat {
+        if matches!(name, "evencast-core" | "evencast-check") && !self.is_flat {
             self.hold_back(thread);
         }
     }

@@ -26,7 +26,6 @@ impl<S: Suite, L: Store> Core<S, L> {
     ) {
         #[cfg(feature = "testbed")]
         self.run_conduct(|conduct, out| conduct.handle_frames(arrived, from, frames, out));
-        crate::census::add(256 + frames.first().map_or(0, |it| *it as usize));
         let (mut free, mut refused) = (cost::FREE, 0);
         while !frames.is_empty() && refused < MOST_REFUSED {
             let frame = Frame::decode(&mut frames);

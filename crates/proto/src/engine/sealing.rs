@@ -19,7 +19,6 @@ impl<S: Suite, L: Store> Core<S, L> {
         frames: &[u8],
         out: &mut [u8; MAX_DATAGRAM_BYTES],
     ) -> Option<(SocketAddrV4, usize)> {
-        crate::census::add(frames[0] as usize);
         let is_notice = matches!(Frame::decode(&mut &*frames), Some(Frame::BareNotice { .. }));
         self.sessions.seal(
             &self.context,

@@ -128,7 +128,6 @@ impl Hold {
         let soonest = self.soonest(now, (ready, served), route, context, planner);
         let stamp = soonest.stamp.max(floor);
         let stamp = if self.is_skipped { stamp } else { context.roster.tape().next_auction(stamp) };
-        let stamp = WallTime::from_nanos(stamp.as_nanos().next_multiple_of(*crate::census::GRID_NS));
         if stamp == soonest.stamp {
             return soonest;
         }

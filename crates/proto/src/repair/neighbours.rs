@@ -266,7 +266,7 @@ impl Neighbours {
         let before = std::mem::replace(&mut self.followed, feeders);
         context.send_to_all(before.into_iter().filter(|id| !self.followed.contains(id)), &Frame::Unfollow {});
         // A feeder of the last release leaves out what moves during a rest.
-        let is_calm = now >= self.calm_from && context.has_wire_5() && !*crate::census::PROMPT;
+        let is_calm = now >= self.calm_from && context.has_wire_5();
         let rest_ms = (context.rest() / 2).max(CALM_REST * is_calm.into()).as_millis() as u8;
         context.send_to_all(self.feeders(), &Frame::Follow { rest_ms });
     }
