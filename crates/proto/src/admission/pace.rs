@@ -83,3 +83,30 @@ impl Allowance {
         self.batches.charge(now, signature / speed);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use evencast_types::{NodeId, Sequence, WallTime};
+
+    use super::*;
+    use crate::crypto::{Production, SecretKey};
+    use crate::wire::batch::{Draft, Header, Place};
+
+    #[test]
+    fn a_copy_that_has_waited_is_not_refused_for_a_later_charge_but_a_flood_still_is() {
+        let header = Header {
+            publisher: NodeId(1),
+            previous: Place::default(),
+            first: Sequence(1),
+            count: 0,
+            instant: WallTime::ZERO,
+        };
+        let batch = Draft::default().sign::<Production>(header, &SecretKey::from_bytes([1; 32]), "venue");
+        let [arrived, read] = [10, 12].map(|seconds| Instant::ZERO + Duration::from_secs(seconds));
+        let mut allowance = Allowance::default();
+        allowance.charge(read, Rules::default(), &batch, true);
+        assert!(allowance.allows(arrived));
+        (0..100_000).for_each(|_| allowance.charge(arrived, Rules::default(), &batch, false));
+        assert!(!allowance.allows(arrived) && !allowance.allows(read));
+    }
+}
