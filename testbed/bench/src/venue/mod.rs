@@ -172,9 +172,11 @@ fn load(
     hosts: &[Namespace],
     daemons: &mut [Child],
 ) -> anyhow::Result<Figures> {
-    for (host, daemon) in hosts.iter().zip(&mut *daemons) {
-        host.run(|| wait_until_ready(daemon))??;
-    }
+    std::thread::scope(|scope| {
+        let each = hosts.iter().zip(&mut *daemons);
+        let waits = Vec::from_iter(each.map(|(host, it)| scope.spawn(|| host.run(|| wait_until_ready(it))?)));
+        waits.into_iter().try_for_each(|it| it.join().expect("no wait panics"))
+    })?;
     let (now, orders) = (clock::now(), cast.venue.orders.len());
     let lead = Duration::from_secs(2) + script::signing_time(cast) + script::prelude(cast);
     let (start, (cue, cues)) = (Now { mono: now.mono + lead, wall: now.wall + lead }, sync_channel(1024));
