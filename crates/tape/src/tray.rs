@@ -125,7 +125,7 @@ impl Tray {
 
     /// Bundles for as many slots from `first` on as have a quorum, up to a full proposal. A report that is far larger than
     /// most, or has far more rows that few others name, is used only if there is no quorum without it, and only when
-    /// `is_pressed`.
+    /// `is_pressed` or no other can come.
     pub fn bundles(
         &self,
         bench: &Bench,
@@ -136,11 +136,13 @@ impl Tray {
         let (mut bundles, mut rows) = (Vec::new(), 0);
         while bundles.len() < MOST_BLOCKS && rows < FULL_ROWS {
             let staying = bench.seats().iter().enumerate().filter(|it| !it.1.has_left());
-            let covering = staying.filter_map(|(at, seat)| {
+            let covering = staying.clone().filter_map(|(at, seat)| {
                 let series = if seat.id == me { own } else { self.0.get(&seat.id)? };
                 Some((at, series.covering(first)?))
             });
-            let Some(bundle) = choose(bench, covering.collect(), is_pressed) else { break };
+            let covering = Vec::from_iter(covering);
+            let has_all = covering.len() == staying.count();
+            let Some(bundle) = choose(bench, covering, is_pressed || has_all) else { break };
             (first, rows) = (bundle.slot().saturating_add(1), rows + bundle.rows.len());
             bundles.push(bundle);
         }

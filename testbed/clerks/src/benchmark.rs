@@ -84,7 +84,8 @@ pub struct Options {
     #[arg(long, value_name = "TIMES", default_value_t = 0.0, requires = "real_signatures", value_parser = times)]
     pub charge: f64,
     /// So many clerks take three times as long over their work, and are stopped for 30% of the time, for up to 5 s at
-    /// once. Many copies come late to them, and from the same share of the members
+    /// once. Many copies come late to them, and from the same share of the members. Above 4,000 orders a second, give
+    /// `--charge` too, since the stand-in for a clerk's work then takes more than a core
     #[arg(long, value_name = "CLERKS", default_value_t = 0)]
     pub slow: u16,
     /// What each clerk's link has left for its notes, each way [default: no limit]
