@@ -142,7 +142,6 @@ impl Tray {
             });
             let covering = Vec::from_iter(covering);
             let has_all = covering.len() == staying.count();
-            let has_all = has_all && !std::env::var("OFF").is_ok_and(|it| it.contains("all")); //TMP
             let Some(bundle) = choose(bench, covering, is_pressed || has_all) else { break };
             (first, rows) = (bundle.slot().saturating_add(1), rows + bundle.rows.len());
             bundles.push(bundle);

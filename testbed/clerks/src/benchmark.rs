@@ -278,7 +278,6 @@ pub fn run(options: &Options) -> Figures {
                 _ => {}
             }
         }
-        if elapsed % 250 == 0 { evencast_clerk::tr(|| format!("{} lag {:?} voting {} {}", venue.now, least_lag(&venue), (0..clerks).filter(|&at| venue.status(at).is_some_and(|it| it.is_voting())).count(), evencast_clerk::TMP.take().iter().filter(|it| it.1[1] > 100_000).map(|(n, it)| format!("{n} {}/{}k", it[0], it[1] / 1000)).collect::<Vec<_>>().join(" "))); } //TMP
         worst_lag = worst_lag.max(least_lag(&venue));
         let burst = ms / 30 * 10..ms / 30 * 10 + BURST_MS;
         if options.scenario == Scenario::Burst && elapsed == burst.end {

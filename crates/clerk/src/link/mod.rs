@@ -20,12 +20,6 @@ const MOST_BYTES: usize = MOST_PROPOSAL_BYTES * 3 / 2;
 const WINDOW: usize = 1024;
 /// All peers together get so many notes in each step, which is about 1 Gbit/s.
 const NOTES_PER_STEP: usize = 100;
-/// If half of the peers have each just lost a run of notes, this host's own link is too narrow for that. For a while they
-/// then get about 90 Mbit/s, which is still thrice what a leader needs. See journal/slow-clerks.md.
-const LOST_RUN: usize = 4;
-const LOST_TOGETHER: Duration = Duration::from_secs(1);
-const NARROW_NOTES_PER_STEP: usize = 9;
-const NARROW_FOR: Duration = Duration::from_secs(60);
 const STEP: Duration = Duration::from_millis(1);
 /// One peer gets a note each so often, which is about 5 MB/s, and this much ahead of that.
 const PEER_PACE: Duration = Duration::from_micros(250);
@@ -81,8 +75,6 @@ struct Peer {
     timeouts: u32,
     /// When it last ran out with too many notes in flight to send them all again.
     probed: Instant,
-    /// When it last showed that it had lost a run of notes.
-    lost_run: Option<Instant>,
     received: (u32, u64),
     unacknowledged: usize,
     ack_due: Option<Instant>,
@@ -96,14 +88,11 @@ pub struct Links {
     /// Drawn at each start, so that this run's numbers are not taken for the last one's.
     first_number: u32,
     step: (Instant, usize),
-    narrow_until: Instant,
-    /// The peer that got the last note.
-    served: NodeId,
 }
 
 impl Links {
     pub fn new(first_number: u32) -> Self {
-        Self { peers: BTreeMap::new(), first_number, step: (Instant::ZERO, 0), narrow_until: Instant::ZERO, served: NodeId(0) }
+        Self { peers: BTreeMap::new(), first_number, step: (Instant::ZERO, 0) }
     }
 
     pub fn set_peers(&mut self, ids: &[NodeId]) {
@@ -171,7 +160,6 @@ impl Links {
         else {
             return;
         };
-        crate::TMP.with_borrow_mut(|it| { let k = bytes.first().copied().unwrap_or(11) as usize; let n = "Hello Report WantReports WantBatches Batches Engine Short WantNamed Doubt Rows Cond x".split(' ').nth(k.min(11)).unwrap().to_string(); let n = match (k == 5).then(|| crate::message::Message::decode(&bytes)).flatten() { Some(crate::message::Message::Engine(_, c, _)) => format!("{c:?}"), _ => n }; let e = it.entry(n).or_default(); e[0] += 1; e[1] += bytes.len(); }); //TMP
         peer.queued_bytes += bytes.len();
         peer.next_id = peer.next_id.wrapping_add(1);
         let queue = if bytes.len() <= PIECE_BYTES { &mut peer.short } else { &mut peer.long };
@@ -203,29 +191,20 @@ impl Links {
 
     /// Sends what is due, and returns when to call again.
     pub fn flush(&mut self, now: Instant, send: &mut impl FnMut(NodeId, Bytes)) -> Instant {
-        let losers = self.peers.values().filter(|it| it.lost_run.is_some_and(|at| now < at + LOST_TOGETHER));
-        if 2 * losers.count() > self.peers.len() {
-            self.narrow_until = now + NARROW_FOR;
-        }
-        if crate::off("narrow") { self.narrow_until = Instant::ZERO; } //TMP
         if now >= self.step.0 + STEP {
-            let pace = if now < self.narrow_until { NARROW_NOTES_PER_STEP } else { NOTES_PER_STEP };
-            let earned = (now - self.step.0).div_duration_f32(STEP) * pace as f32;
-            self.step = (now, (self.step.1 + (earned as usize).min(NOTES_PER_STEP)).min(NOTES_PER_STEP));
+            self.step = (now, NOTES_PER_STEP);
         }
         for (&id, peer) in &mut self.peers {
             peer.expire(now);
             peer.acks.drain(..).for_each(|ack| send(id, ack));
         }
-        let mut turns = VecDeque::from_iter(self.peers.iter_mut().filter(|it| it.1.has_notes()));
-        turns.rotate_left(turns.partition_point(|it| *it.0 <= self.served));
-        while self.step.1 > 0
-            && let Some((id, peer)) = turns.pop_front()
-        {
-            if let Some(note) = peer.next_note(now) {
-                send(*id, note);
-                (self.step.1, self.served) = (self.step.1 - 1, *id);
-                turns.push_back((id, peer));
+        let mut is_busy = true;
+        while self.step.1 > 0 && std::mem::take(&mut is_busy) {
+            for (&id, peer) in &mut self.peers {
+                if let Some(note) = peer.next_note(now) {
+                    send(id, note);
+                    (self.step.1, is_busy) = (self.step.1.saturating_sub(1), true);
+                }
             }
         }
         let mut next = Instant::NEVER;
@@ -286,7 +265,7 @@ impl Peer {
     fn acknowledged(&mut self, highest: u32, map: u64, now: Instant) {
         let behind = |it: &InFlight| highest.wrapping_sub(it.number);
         let covered = self.in_flight.iter().take_while(|it| map != 0 && behind(it) < SAME_RUN).count();
-        let (mut undecided, lost_before) = (Vec::new(), self.lost.len());
+        let mut undecided = Vec::new();
         for note in self.in_flight.drain(..covered) {
             match behind(&note) {
                 0 => {
@@ -298,9 +277,6 @@ impl Peer {
                 1 | 2 => undecided.push(note),
                 _ => self.lost.push_back(note.pieces),
             }
-        }
-        if self.lost.len() >= lost_before + LOST_RUN {
-            self.lost_run = Some(now);
         }
         undecided.into_iter().rev().for_each(|it| self.in_flight.push_front(it));
     }

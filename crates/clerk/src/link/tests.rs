@@ -124,31 +124,3 @@ fn a_peer_that_is_slow_to_answer_gets_few_notes_again() {
     }
     assert!((100..120).contains(&sent), "{sent}");
 }
-
-/// Of thirty peers, the first `losers` lose all but the last note of a message. Returns how many notes each gets in the
-/// 100 ms after that.
-fn notes_after_losses(losers: u16) -> Vec<usize> {
-    let (mut links, ids) = (Links::new(0), Vec::from_iter((0..30).map(NodeId)));
-    let at = |ms| Instant::ZERO + Duration::from_millis(ms);
-    links.set_peers(&ids);
-    ids.iter().for_each(|&id| links.knock(id, message(10 * PIECE_BYTES)));
-    (1..10).for_each(|ms| _ = links.flush(at(ms), &mut |_, _| {}));
-    for &id in &ids {
-        let mut ack = BytesMut::zeroed(4);
-        ack.put_u32_le(10);
-        ack.put_u64_le(if id.0 < losers { 1 } else { u64::MAX });
-        links.receive(id, ack.freeze(), at(200));
-        links.send(id, message(1 << 20), at(200));
-    }
-    let mut notes = vec![0; ids.len()];
-    (200..300).for_each(|ms| _ = links.flush(at(ms), &mut |id, _| notes[id.index()] += 1));
-    notes
-}
-
-#[test]
-fn a_clerk_slows_down_for_all_alike_once_most_of_its_peers_lose_runs_of_notes() {
-    for (losers, each) in [(15, 333..=334), (16, 33..=34)] {
-        let notes = notes_after_losses(losers);
-        assert!(notes.iter().all(|it| each.contains(it)), "{notes:?}");
-    }
-}
