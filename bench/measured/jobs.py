@@ -181,6 +181,7 @@ CLERKS = Table(
     "clerks",
     {
         **{f"clerks-{count}": f"{REAL_CLERKS} --clerks {count} --seconds 6" for count in (4, 16, 31)},
+        "clerks-31-at-5000": f"{REAL_CLERKS} --clerks 31 --rate 5000 --seconds 6",
         "clerks-idle": f"{REAL_CLERKS} --clerks 4 --rate 20 --seconds 4",
     },
     "venue.json",
