@@ -56,7 +56,7 @@ About 260 seeds of quick restarts in virtual time showed nothing, since none res
 
 Most of it never reached the disk. Linux caches a large write in large folios, and `/proc/PID/io` counts a whole folio each time that one byte of it is dirtied. A rewritten file began with a folio of 2 MB, and every sync changed a head in it. In a script of 100 syncs, that counted as 211 MB, against 1.8 MB with the heads written apart. The device took 3.1 MB either way. The heads are now written apart, which corrects the figure and spares the disk nothing.
 
-What is left is real: the batches that the clerk votes for, at about 6 MB/s, and by my reading three copies of each proposal in the engine's archives. A member's 14 leave only 1 of the target's 15, so both must go. Neither change is built:
+What is left is real: the batches that the clerk votes for, at about 6 MB/s, and by my reading three copies of each proposal in the engine's archives. A member's 14 leave only 1 of the target's 15, so both must go. Both changes were [built later](clerks-at-their-floor.md):
 
 | Option | What it needs |
 |---|---|
