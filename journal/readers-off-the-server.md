@@ -40,8 +40,10 @@ The pool also slowed a lone reader, since nothing was read while its bytes were 
 
 `restart-reads-whole-log` allows a publisher 3 s and 100 MB to start with 4 million recent orders. It takes 3.2 to 3.9 s and 122 to 134 MB, and still fails. The ids take 64 MB, [as they did when it passed](bugs/1.13-reads-that-stall.md#ids-that-are-under-160-s-old). What has grown is any node's start, from 21 MB to between 53 and 75, of which 28 is the program's own pages.
 
-| Option, none of them built | Why not |
+| Option, none of them built then | Why not |
 |---|---|
 | Leave out the libraries' ids that are over 90 s old, since a marked retry searches the log | It would probably pass. But a late retry that is not marked would be published twice |
 | Keep 8 bytes of each id, and read the log on a match | About 100 MB, and a retry is unknown if the log has lost that batch |
 | Keep 12 bytes of each, by the second in its id, and scan the tape's files in pieces | It weakens nothing, and needs no hashes. It would only just pass |
+
+**An id now takes ten bytes, which is not enough** (60884f1c). The libraries' ids of one second share their low half, so they need no index: a retry searches the few chunks that hold its second. Each keeps 56 bits of the id's hash and 24 of the order's, where it kept 83 and 32. The mirror also stays undecoded at a start. In one run with thin LTO, the publisher took 1.4 s and 126 MB, and its peer 0.4 s and 80 MB. So the ids now take about 46 MB, but a node with none takes 80, and the case still fails. That was not traced. The daemon has [moved to mimalloc](helpers-in-place-of-lanes.md#the-design) meanwhile.
