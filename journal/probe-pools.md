@@ -38,6 +38,23 @@ The last is a true limit. Each site is looked at six times a second, so that a s
 
 The second form is the one to try again. A site with an inlet could also keep its whole lease by knocks, so that nobody need press on at its anchor.
 
+## Against the aims, at 2116d786
+Each run covers the first 41 s of a cold start, and so no later peak. Under `host-only` with no borrowing, and under `anchors-left-for-one-router`, some nodes still refused orders by then.
+
+    evencast sim run --cipher stand-in --no-noise --no-twin --vouch all --pin-subnets --seconds 1 --warm-up-least 40 --warm-up-limit 40 --nodes 1000 --rate 2000 --seed SEED
+
+| Venue | Seed | Aim | Most probes a second at a router |
+|---|---|---|---|
+| `--profile crowded`, with no attack | 16341 | 150 | 146 |
+| `host-only` | 16342 | 350 | **374** |
+| The same, with `--posts 12` | 16344 | 350 | 349 |
+| The same, with `--posts 80 --tried-posts 127 --borrow` | 16346 | 350 | **462** |
+| `anchors-left-for-one-router` alone, among 200 at 200 orders a second | 16343 | 350 | **928** |
+| `shorter-for-a-few` alone, at 50 and at 1,000 orders a second | 8101, 16345 | 350 | **1,368 and 1,898** |
+
+With no attack, [a long route that shortens](routes-that-shorten.md#as-it-landed) gave 151 to 214. On seed 8101 the busiest routers were in the backbone and the core, which no lot's budget names. I did not label those probes, and tried no mend.
+With the 80 posts, the early side was 326 us at p99 and 20 ms at p99.9, which was not traced.
+
 ## Counting words
 A profile of a start of 1,000 had about a third of its time in filing and counting watchers' words. Each count searched a site's words about eight times, and each repeated page was compared with all that its lot had said.
 A count now makes one pass, and stops there unless enough watchers tell of a fault. A repeated page is known by its digest, and a member is recounted only if a third accuse its site or it has been astray.

@@ -48,3 +48,9 @@ The scripts of 31.9, 35.2 and 5.4 stay out of CI. As the load rose towards 300 t
 ## The check of the known issues
 
 The page had said that it was complete, and a reading of the journal found 57 things that it left out or understated. A bug's state was only in its prose, so no check could read it. It is now a mark in the title. One list of open bugs was the other option, but it would have been a second copy of the page. A bug that has no test in CI says so in its mark, where a search finds it.
+
+## Two later changes
+| What had been eased | What it is now | What that showed |
+|---|---|---|
+| 2e6959f4 let a head start of 9,000 us be wrong by 500 | It may be 0.1% high, which is the histogram's own rounding | The product was right |
+| 87fef95d played a false clerk that feigns an old roster only on wire 4 | On wire 5 that clerk gets a roster of the right number that revokes nothing | It passes. If a clerk may enter an epoch without its roster, this case forks the tape. The one case that had been left on wire 5 then failed too, but made no fork |

@@ -57,6 +57,6 @@ On real Linux routers, 14 of 16 and 15 of 16 listed venues of 8 were fair, on se
 - Under `host-only` among 200, the last node said `fair` after 81 s on `routed`, 51 s on `internet` and 36 s on `noisy`, where 475c4788 took 62, 44 and 49 s. On `routed` under this attack it took 93 to 107 s on two seeds, against 28 and 60 s, and on one of those a few nodes stayed off `fair` for another reason, which was not traced.
 
 ## What it leaves
-**On `routed`, the attack still wins up to 38 ms on some seeds**, which is [71.2](71.2-routed-venues-miss-two-targets.md).
+**On `routed`, the attack still won up to 38 ms on some seeds**, which was [71.2](71.2-routed-venues-miss-two-targets.md). What is left of that is [155.2](155.2-silent-gateway-with-no-anchor.md).
 A move still pays until it is found, and a route that shortens for a few senders and for no watcher is still found only by the gateway. Both are [5.1](5.1-lying-pays.md).
 Behind a silent gateway, a site whose route has shortened for most watchers is credited by their figure until the sender has missed that gateway four times and checked its own route. A check comes with each turn of the anchor, which is 100 s for an idle sender among 4,000, and the lot's sites take turns.

@@ -5,6 +5,7 @@ A model traced it on real Linux routers, after [a tester](122.2-openings-count-a
     evencast routers run --seed 7013 --members 20 --facts listed --busy --json 7013.json
 
 **How it shows.** All 17 honest members share one LAN, and the three liars sit behind the same metro router. The judge finds a gain of 3,404 us. Every sender says `degraded`, and tells its neighbours `uplink`.
+At 2116d786 it was 3,389 us. A run on starved cores gave 0.9 s, but the rig's wires were then behind on 90% of frames.
 
 **Cause.** No lie earns anything. The two listed liars are credited 2.1 and 4.3 ms, and are 2.5 and 4.3 ms away. But the LAN's anchor answers 3.1 ms late, and the roster lists no slowness for it. Each sender takes that for a queue that has always stood, and sends the copies that cross its uplink 3.3 ms sooner. Only liars are outside.
 

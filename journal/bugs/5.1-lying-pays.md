@@ -37,4 +37,4 @@ A sender that withheld `fair` for that doubt would never say it. The member's ow
 
 `a_route_that_shortens_loses_its_credit_at_once` is expected to fail.
 
-A way to follow such routes is in the history, from 64dff9d3 to 9aa928dd, with its own entry `journal/routes-that-shorten.md`. Among 200 simulated nodes it ended the early reads within 0.45 to 1.0 s. It is not in force, because neither the whole of the attack tests nor real routers have run on it.
+Senders now [carry a long route's fall over to the stations that share it](../routes-that-shorten.md). That ended the early reads within 0.65 s among 200 simulated nodes, and 1.6 s among 1,000. Colluders that moved and hid it still read 116 ms early for 28 s.
