@@ -17,3 +17,5 @@ So the wait is set by the leaks. A sight takes about six, and 190 probes a secon
 `a_site_behind_a_flood_is_credited_as_soon_as_any_other` is expected to fail, and `a_route_that_is_hidden_from_the_start_is_never_credited_as_listed` is its twin.
 
 That holds only for the anchor's own replies. A site that lists an [inlet](../inlets.md) now gets its first sight from its own router, and among 1,000 nodes no honest peer was late from 51 s on. The bug stays open for sites with no inlet.
+
+The leaks now go to [the wardens that can make a first sight](../large-start.md), which shortens that wait and does not end it.

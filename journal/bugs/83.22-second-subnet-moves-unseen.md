@@ -21,3 +21,5 @@ It ended the bug. Like any other move, it pays until the look that finds it ([5.
 
 ## State
 **Open. A real attempt is not in the product.** The last fix above passed its own tests, but [was taken back](../routes-taken-back.md#taken-back-again) with those tests, since the changes that it came with failed three others. `a_second_subnet_of_one_router_cannot_move_behind_a_queue` is expected to fail.
+
+A second attempt, c37df641, audited each subnet's gateway against the watched one. That test still failed with the same four senders, even with audits three times as often, so it [was taken back](../large-start.md#built-and-taken-back) too. Why it failed was not traced.
