@@ -35,6 +35,7 @@
 | `late` meant a copy after its instant, an order that lost its place on the tape, a retry after a long time, and an engine that starts after the others | Rename the tape's field, or **change the prose** | Released clients read the field `late`. So prose and `status` now call such an order *displaced*, and the field's entry says so. The other two uses got plain words |
 | `share` meant a firm's part of the venue, and a lender's part of a key | | The first is a command's name, so the second became *part* |
 | The table of metrics repeated the alert rules | Keep both, or **list only what the rules do not explain** | Each rule already has its threshold and its summary, and a test checks the names in both |
+| The known issues had grown to 2,460 words, in the order in which they were added | | Bugs of one cause now share a line, worst first, each with its condition and its size. That took 1,830 words, and the rest is in each bug's file |
 | The changelog listed 89 fixes | Keep them, or **name each kind once, under its reader** | Each has a file in bugs/. Every upgrade step of every release stays, and those are most of what is left |
 
 The steps of 0.4.0 for owners of posts had stood among its features, where an operator who read only "Upgrading" missed them. They are now steps.
