@@ -63,3 +63,7 @@ The limit for the daemons is 30 to 63 cores. That is 1,350 batches a second at e
 - Those machines held up the others through the tape. Most nodes logged that it was not keeping up, and the whole venue refused 69 to 96% of its orders at 6 to 10 s and at 62 to 66 s. So the stall of the first run needs no high rate.
 - About half of the datagrams were not copies of honest orders: 98 million were untimed, beside 111 million timed ones.
 - The lab kept a quarter of the cores to spin on, while daemons waited for the rest.
+
+## The same size, after the fixes
+
+**The question.** Clerks now pass over a leader that is held up, nodes send few digests while nothing is lost, and the lab sleeps. Each was shown only in the simulator or on one machine, where no host steals half of a clerk's time. Does the same venue, on the same number of machines, now take its orders through both faults? If it does not, the two larger runs would only repeat its failure.
