@@ -67,3 +67,7 @@ The limit for the daemons is 30 to 63 cores. That is 1,350 batches a second at e
 ## The same size, after the fixes
 
 **The question.** Clerks now pass over a leader that is held up, nodes send few digests while nothing is lost, and the lab sleeps. Each was shown only in the simulator or on one machine, where no host steals half of a clerk's time. Does the same venue, on the same number of machines, now take its orders through both faults? If it does not, the two larger runs would only repeat its failure.
+
+## A thousand at the full rate
+
+**The question.** No run has had both a large venue and the full rate, where relays, helper threads and two-block proposals all work at once. Do 1,000 daemons carry 20,000 orders/s through both faults, with four on each of 256 machines? One daemon needs about a core at that rate and the lab as much again, so no smaller cluster can say.
