@@ -68,6 +68,61 @@ The limit for the daemons is 30 to 63 cores. That is 1,350 batches a second at e
 
 **The question.** Clerks now pass over a leader that is held up, nodes send few digests while nothing is lost, and the lab sleeps. Each was shown only in the simulator or on one machine, where no host steals half of a clerk's time. Does the same venue, on the same number of machines, now take its orders through both faults? If it does not, the two larger runs would only repeat its failure.
 
+**It nearly does.** This ran 2b8cee2e with link-time optimisation, and cost 43 core-hours. The hosts also stole less, 5% against 16%, and the machines' memory was touched before the start. So the run cannot say what each fix gave.
+
+| Among the others | de8cf459 | 2b8cee2e | Target |
+|---|---|---|---|
+| Promises broken; copies missing; versions of the last block | 0; 0; 1 | 0; 0; 1 | The same |
+| Refused | 13.8% | **0.58%** | 0.1% |
+| Timely before the faults | 74% | 92.0% | 99.9% |
+| Confirmation, s | 1.6 / 9.4 | 0.75 / 5.1 | 1.5 at p99 |
+| Head start before the faults, ms | 53 / 503 | 31 / 327 | 1 / 5 |
+| Takes orders: half, 90%, the last, s | 51.0, 51.5, 126 | 47.1, 47.5, 50.5 | 120 |
+| Cores: daemons; the lab | 214; over 109 | 212; 73 | |
+
+The whole venue never refused. Of the 705 refusals, 687 came in the first 22 s, and the nodes' counters put those at a few dozen nodes. The cut cost the others five. The typical head start is the attack's own floor, a queue of 30 ms that colluders hold in shared links. Without the peers behind such a queue, and less the lab's lateness, it was 1.0 / 62 ms over the whole run. The lab was 21 ms late at p99.
+
+Four colluders seemed to read 12 to 24 ms early on average. [That was the cut](leads-across-a-cut.md), and no lie.
+
 ## A thousand at the full rate
 
 **The question.** No run has had both a large venue and the full rate, where relays, helper threads and two-block proposals all work at once. Do 1,000 daemons carry 20,000 orders/s through both faults, with four on each of 256 machines? One daemon needs about a core at that rate and the lab as much again, so no smaller cluster can say.
+
+**They keep every promise, but they carry only 72% of the load.** This ran 30f50dcf with thin link-time optimisation, and cost 291 core-hours. No publisher sent over 2% of the orders, which is as uneven as the machines' links allow. The tape took 1,023,092 orders, none of 108 million timed copies was missing, and all 850 honest nodes had one last block. Of the others' orders, 27.6% were refused. Only 41% were timely before the faults, 75% from 5 s after the machine's return, and 54% of all nodes' from 5 s after the cut.
+
+| Phase | The limit | Half | 90% | The last | Why the last were last |
+|---|---|---|---|---|---|
+| The daemon answers | | 0.22 s | 0.31 s | 1.0 s | One machine's daemons |
+| It has heard 97% of its peers | 0.5 s, as above | 2.5 s | 2.6 s | 4.6 s | The machine with most time stolen then, 62% |
+| It takes orders | 7 s for each sample, as above | 33.8 s | 34.8 s | 35.3 s | There is no tail. All wait for the routers' budget of probes |
+| It says `fair` | The same | 33.8 s | 34.9 s | Never | Six did not. The five that the report names found a queue in their uplink |
+| It has the last block | | 0.00 s | 0.00 s | 0.02 s | |
+
+| One order, among the others | The limit | Typical | The slowest 1% | Why |
+|---|---|---|---|---|
+| Added delay, before the faults | 5 ms | 19 ms | 447 ms | Threads waited for a core |
+| Hand-over, before the faults | 0.1 ms | 1.6 ms | 2.1 s | The slowest machines fell seconds behind |
+| Head start, before the faults | 6.4 ms at p50 and 36 at p99, by the attack's queues | 395 ms | 56 s | An order is judged by its latest readers. One machine had 50 to 69% stolen, lost 8,402 bundles, and fell 62 s behind |
+| Confirmation | About 0.6 s | 1.4 s | 22 s | The tape stalled twice |
+
+Less the lab's own lateness, which was 0.13 / 141 ms, the typical head start was 30 ms. The simulator was not run on these seats.
+
+| All 2,048 cores | Computing in programs | In the kernel | Stolen | Idle | Threads that waited for a core | For a disk |
+|---|---|---|---|---|---|---|
+| The start, until 90% took orders | 3.5% | 4.4% | Not summed | 75% | 63 | 0.3 |
+| The flow, from about 20 to 50 s | 28% | 31% | 11% | 30% | 928, over the whole flow | 0.1 |
+
+The first row's shares of work are of the daemons' and the lab's threads, and the second row is from `/proc/stat`. The median machine sent 300 Mbit/s.
+
+| Cores, from about 20 to 50 s | Core threads | Helpers | The lab | Tunnels | Sending | Tape | Logs | Clerks |
+|---|---|---|---|---|---|---|---|---|
+| Measured | 313 | 197 | 257 | 191 and more | 116 | 58 | 25 | 6 |
+
+The daemons took about 0.74 cores each, where the target for a member is 0.5.
+
+**The refusals are of two kinds.**
+
+- **The tape stalled, and every node refused,** from about 5 to 17 s and from 67 to 71 s. Those seconds hold 72% of the refusals. The clerks' machines were not short of cores then: their core threads fell to a third of their usual work, and most clerk threads took 0.13 cores. So this is waiting, and is a fault of coordination (160.2).
+- **From 36 to 66 s, a steady 6 to 9% were refused.** The nodes' counters name a full uplink or full sending threads at three to six nodes, and a lagging tape at about twenty. But most refusals there are of orders that stood behind a refused one, and those keep no cause. The 28 busiest publishers lost 34% over the run, and the rest 27%. Twenty-one machines had over a quarter of their time stolen.
+
+I had expected the machines to be full. They were 30% idle while 928 threads waited for a core, so the load is uneven between machines and comes in bursts within each.
