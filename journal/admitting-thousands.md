@@ -74,7 +74,7 @@ Apart from probing, `four_thousand_requests_make_one_roster` runs every command 
 | `clean` | 413 s | 488 s | 0 | 0 | 51 |
 | `routed` | 481 s | 459 s | 0 | 1 | 105 |
 
-Both runs failed the test's last check, that over 4,000 facts agree. It counted the lines of the plain report, which leaves out the sites of which there is nothing to say. It now counts in `--json`, and has not been run since. No network of real routers of that size has been reviewed.
+Both runs failed the test's last check, that over 4,000 facts agree. It counted the lines of the plain report, which leaves out the sites of which there is nothing to say. It now counts in `--json`, and passed once on each profile at 42b6c313, before the lanes kept their pace. `clean` took 398 and 465 s, and 14,107 facts agreed. `routed` took 434 and 468 s, and 9,241 agreed. Neither had a suspect or contradicted fact. No network of real routers of that size has been reviewed.
 
 The simulator still admits its venues by the full review, so that its other figures stay comparable.
 

@@ -45,6 +45,8 @@ The rest is flat. Collecting garbage takes 2 to 3 us.
 
 `interfaces.py` sent 200,000 orders of 20 bytes. With the machine's load at about 20, one run gave 56,600 a second for a publisher and 34,900 for a writer. With it at 80 or more, six runs gave 30,000 to 45,900, and 22,100 to 30,000. **So the writer has not reached 40,000**, and the publisher did so in only two runs of seven. Neither was timed on a quiet machine. Having the node sum up a writer's turns is the next step.
 
+At c5db49c5, with a release build of the node and the machine's load at about 100, five runs of the writer gave 41,000, 43,700, 47,000, 53,800 and 55,100 a second. So it has since reached its target, though still not on a quiet machine.
+
 ## What it costs
 
 A caller that ends a long burst and goes on computing in Python keeps the interpreter, so the burst's last orders wait. These are medians of 15 bursts in ms, each followed by 40 ms of computing.
