@@ -72,8 +72,9 @@ pub struct Venue {
     owed: f64,
     /// These take turns to react to one honest batch in ten. They sit beside every clerk, and date their own first.
     pub backdaters: Vec<NodeId>,
-    /// Two fifths of the clerks get their batches only a second late.
+    /// Two fifths of the clerks get their batches only `withheld_ms` late.
     pub withholders: Vec<NodeId>,
+    pub withheld_ms: u64,
     /// These give their batches only to the clerks that are [`Conduct::Stuffing`].
     pub confidants: Vec<NodeId>,
     /// These date every other batch ten seconds back.
@@ -113,6 +114,7 @@ impl Venue {
             owed: 0.0,
             backdaters: Vec::new(),
             withholders: Vec::new(),
+            withheld_ms: 1000,
             confidants: Vec::new(),
             misdaters: Vec::new(),
             stragglers: BTreeSet::new(),
@@ -256,6 +258,14 @@ impl Venue {
         self.post(at, self.now + 1, Event::Input(Input::Roster(roster)));
     }
 
+    /// Within 300 ms every host has proof that these members, and no others, have cheated.
+    pub fn accuse(&mut self, cheats: &[NodeId]) {
+        for at in 0..self.hosts.len() {
+            let when = self.now + self.rng.random_range(1..300);
+            self.post(at, when, Event::Input(Input::Accused(cheats.to_vec())));
+        }
+    }
+
     pub fn status(&self, at: usize) -> Option<Status> {
         self.hosts[at].status(self.now)
     }
@@ -390,7 +400,7 @@ impl Venue {
                 body += (20.0 * 150f64.powf(self.rng.random())) as u64;
             }
             if (at + id.index()) % 5 < 2 && is_withheld {
-                body += 1000;
+                body += self.withheld_ms;
             }
             let is_censored =
                 early.is_none() && !is_confided && !matches!(conduct, Conduct::Honest | Conduct::Twin(1));

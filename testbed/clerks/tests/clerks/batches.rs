@@ -117,3 +117,22 @@ fn members_that_keep_their_batches_from_some_clerks_hardly_delay_the_tape() {
     let (calm, withheld) = (mean_wait_ms(0..0), mean_wait_ms(PUBLISHERS));
     assert!(withheld < calm * 5 / 4, "{withheld} ms against {calm}");
 }
+
+/// The reports that were made before a chain was closed still name its batches, which no clerk keeps.
+#[test]
+fn barring_members_during_a_backlog_does_not_stop_clerks_that_lack_other_batches() {
+    for (seed, clerks) in [(1, 7), (2, 13)] {
+        let mut venue = warm(Venue::new(Plan { members: 60, ..plan(seed, clerks, clerks) }));
+        venue.set_publishers((31..60).map(|id| (NodeId(id), 1.0)));
+        let [withholders, cheats] = [40..50, 54..60].map(|it| Vec::from_iter(it.map(NodeId)));
+        // A leader fetches late batches only once it has chosen its reports.
+        (venue.misdaters, venue.withholders) = (withholders.clone(), withholders);
+        (venue.withheld_ms, venue.orders_per_s) = (60_000, 500.0);
+        venue.run(1000);
+        venue.accuse(&cheats);
+        venue.stall(venue.status(0).and_then(|it| it.leader).unwrap().index(), 1000);
+        venue.run(4000);
+        assert_eq!(venue.hosts[0].ledger.cut().closed().count(), cheats.len());
+        assert!(venue.lag(0).as_millis() < 1000, "{:?} behind among {clerks}", venue.lag(0));
+    }
+}
