@@ -196,15 +196,26 @@ def test_usage_names_the_heavy_firm_and_its_share() -> None:
     venue.run(f"venue provider {venue.run('keygen provider.key')} 192.0.2.0/24")
     with venue, Publisher(venue.unix(1)) as heavy, Publisher(venue.unix(2)) as light:
 
-        def are_ranked() -> bool:
+        def usage(node: int, options: str = "") -> str:
+            """Each node reports its own last two seconds, so orders must flow while it is asked."""
             for publisher in *[heavy] * 9, light:
                 publisher.submit(b"x" * 1000)
-            firms = json.loads(venue.run(f"usage --json --api {venue.unix(2)}"))
+            return venue.run(f"usage {options} --api {venue.unix(node)}")
+
+        def are_ranked() -> bool:
+            firms = json.loads(usage(2, "--json"))
             named = [(it["name"], it["share"]) for it in firms]
             return named == [("node-0", 4), ("node-2", 1)] and 0.8 < firms[0]["part"] < 0.97
 
+        def is_in_the_table() -> bool:
+            rows = [line.split() for line in usage(0).splitlines()[1:]]
+            if not any(80 < int(part.removesuffix("%")) < 97 for *_, part, _ in rows):
+                return False
+            assert [(name, share) for _, name, *_, share in rows] == [("node-0", "4"), ("node-2", "1")]
+            return True
+
         wait_until(are_ranked)
-        assert " node-0 " in venue.run(f"usage --api {venue.unix(0)}").splitlines()[1]
+        wait_until(is_in_the_table)
         metrics = get_page("/metrics", venue.unix(2), None)[1]
         assert f'evencast_firm_orders_per_second{{firm="{venue.ids[0]}",name="node-0"}}' in metrics
         sequence = heavy.publish(b"evidence")
