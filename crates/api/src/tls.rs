@@ -14,8 +14,10 @@ use crate::socket::Stream;
 const RECORD_BYTES: usize = 16 * 1024;
 
 pub fn config(access: &Access) -> Arc<ServerConfig> {
-    let builder =
-        ServerConfig::builder_with_provider(Arc::new(rustls::crypto::aws_lc_rs::default_provider()));
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    // A process's first random byte takes about 60 ms, for which the first handshake would hold up every client.
+    let _ = provider.secure_random.fill(&mut [0]);
+    let builder = ServerConfig::builder_with_provider(provider);
     let builder = builder.with_safe_default_protocol_versions().expect("it has ciphers for both versions");
     let mut config = builder.with_no_client_auth().with_cert_resolver(Arc::new(access.clone()));
     // A ticket comes just as a client sends its request. Python's `websockets` does the two on different threads, and

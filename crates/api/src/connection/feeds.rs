@@ -92,7 +92,7 @@ impl Connection {
 
     pub(super) fn respond_with_proof(&mut self, number: u64, context: &Context) {
         self.proof.here = Some(Proving::new(&context.passages, number, self.wants_body));
-        self.enter(Phase::Closing, context.now);
+        self.enter(Phase::Closing);
     }
 
     pub(super) fn end_feeds(&mut self, context: &mut Context) {
@@ -106,7 +106,7 @@ impl Connection {
         if let Some((bytes, _)) = self.proof.take_back() {
             self.wire.append(bytes);
             self.proof.here.take_if(|it| it.is_over());
-            self.enter(Phase::Closing, context.now);
+            self.enter(Phase::Closing);
         }
         if let Some((bytes, _)) = self.tape.take_back() {
             self.wire.append(bytes);

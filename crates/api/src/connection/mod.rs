@@ -22,6 +22,7 @@ use crate::counters::Tally;
 use crate::http;
 use crate::mail::{Answer, Query, Question};
 use crate::room::Streams;
+use crate::server::TICK;
 use crate::socket::Stream;
 use crate::steady::SteadyClock;
 use crate::subscription::Subscription;
@@ -72,7 +73,8 @@ pub struct Connection {
     pass: Pass,
     wants_body: bool,
     phase: Phase,
-    phase_began: Instant,
+    /// How long the phase has lasted. It counts ticks, so that a pause of this process is not taken for the client's.
+    phase_age: Duration,
     input: Input,
     /// Since when the socket has taken nothing.
     blocked_since: Option<Instant>,
@@ -116,7 +118,7 @@ impl Connection {
             pass: context.gate.pass(""),
             wants_body: true,
             phase: Phase::Opening,
-            phase_began: context.now,
+            phase_age: Duration::ZERO,
             input: Input::Ready,
             blocked_since: None,
             awaits_room: false,
@@ -215,7 +217,7 @@ impl Connection {
     pub fn take_turn(&mut self, context: &mut Context) -> bool {
         let outcome = self.try_turn(context);
         if outcome.is_err() {
-            self.enter(Phase::Over, context.now);
+            self.enter(Phase::Over);
         }
         if self.phase != Phase::Streaming {
             self.end_feeds(context);
@@ -245,13 +247,13 @@ impl Connection {
         if self.phase == Phase::Closing && !self.has_output() && !self.proof.exists() {
             self.stream.end_output();
             if !self.has_output() {
-                self.enter(Phase::Draining, context.now);
+                self.enter(Phase::Draining);
             }
         }
         self.watch_for_room(context)?;
         let is_drained = self.phase == Phase::Draining && self.input == Input::Ended;
         if is_drained {
-            self.enter(Phase::Over, context.now);
+            self.enter(Phase::Over);
         }
         Ok(has_more || (was_full && self.wants_input(context)))
     }
@@ -339,8 +341,8 @@ impl Connection {
             return;
         }
         match question {
-            Question::Node(Query::Metrics) => self.respond(http::OK, http::PROMETHEUS, reply, context),
-            Question::Node(_) => self.respond(http::OK, http::JSON, reply, context),
+            Question::Node(Query::Metrics) => self.respond(http::OK, http::PROMETHEUS, reply),
+            Question::Node(_) => self.respond(http::OK, http::JSON, reply),
             Question::Alive => {
                 let refusal = context.is_archive.then_some(Refusal::ReadOnly);
                 let is_well = context.health == Health { refusal, ..Health::GOOD } && reply.is_empty();
@@ -348,25 +350,26 @@ impl Connection {
                 let mut body = serde_json::to_value(context.health).expect("health has a JSON form");
                 body["tape_lag_ms"] =
                     (context.tape.lag(evencast_sys::host::clock::mono()).as_millis() as u64).into();
-                self.respond(status, http::JSON, &format!("{body}\n"), context);
+                self.respond(status, http::JSON, &format!("{body}\n"));
             }
         }
     }
 
     pub fn handle_tick(&mut self, context: &mut Context) {
         let now = context.now;
-        let age = now - self.phase_began;
+        self.phase_age += TICK;
+        let age = self.phase_age;
         match self.phase {
             Phase::Opening | Phase::Greeting | Phase::Draining if age > GREETING_LIMIT => {
-                self.enter(Phase::Over, now)
+                self.enter(Phase::Over)
             }
             Phase::Streaming | Phase::Closing if self.stream.has_vanished() => {
                 self.end_feeds(context);
-                self.enter(Phase::Over, now);
+                self.enter(Phase::Over);
             }
-            Phase::Closing if age > LINGER_LIMIT => self.enter(Phase::Over, now),
+            Phase::Closing if age > LINGER_LIMIT => self.enter(Phase::Over),
             Phase::Asking(_) if age > QUESTION_LIMIT => {
-                self.respond(http::UNAVAILABLE, http::TEXT, "The node's core is not answering.\n", context);
+                self.respond(http::UNAVAILABLE, http::TEXT, "The node's core is not answering.\n");
             }
             Phase::Streaming => {
                 if self.is_writer() {
@@ -404,16 +407,16 @@ impl Connection {
 
     fn stop_streaming(&mut self, context: &mut Context) {
         self.end_feeds(context);
-        self.enter(Phase::Closing, context.now);
+        self.enter(Phase::Closing);
     }
 
-    fn respond(&mut self, status: &str, content_type: &str, body: &str, context: &Context) {
+    fn respond(&mut self, status: &str, content_type: &str, body: &str) {
         http::respond(&mut self.wire.buffers.output, status, content_type, body, self.wants_body);
-        self.enter(Phase::Closing, context.now);
+        self.enter(Phase::Closing);
     }
 
-    fn enter(&mut self, phase: Phase, now: Instant) {
-        (self.phase, self.phase_began) = (phase, now);
+    fn enter(&mut self, phase: Phase) {
+        (self.phase, self.phase_age) = (phase, Duration::ZERO);
     }
 
     /// One read at most. True if it brought bytes.

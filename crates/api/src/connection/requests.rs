@@ -82,7 +82,7 @@ impl Connection {
     /// A client that has said all it has to say still gets its answers.
     fn handle_end(&mut self, context: &mut Context) {
         match self.phase {
-            Phase::Opening | Phase::Greeting => self.enter(Phase::Over, context.now),
+            Phase::Opening | Phase::Greeting => self.enter(Phase::Over),
             Phase::Streaming
                 if self.acks.open_orders() == 0 && !self.is_subscribed() && !self.tape.exists() =>
             {
@@ -109,12 +109,7 @@ impl Connection {
             if self.phase == Phase::Greeting {
                 self.close(CloseReason::BadStream, context);
             } else {
-                self.respond(
-                    "431 Request Header Fields Too Large",
-                    http::TEXT,
-                    "The limit is 8 KiB.\n",
-                    context,
-                );
+                self.respond("431 Request Header Fields Too Large", http::TEXT, "The limit is 8 KiB.\n");
             }
         }
         has_progress
@@ -147,16 +142,11 @@ impl Connection {
             | Route::Batch { .. }
                 if context.is_archive =>
             {
-                self.respond(
-                    http::NOT_FOUND,
-                    http::TEXT,
-                    &format!("Sorry: {}.\n", CloseReason::TapeOnly),
-                    context,
-                )
+                self.respond(http::NOT_FOUND, http::TEXT, &format!("Sorry: {}.\n", CloseReason::TapeOnly))
             }
             Route::Ask(question) => {
                 context.questions.push(question);
-                self.enter(Phase::Asking(question), context.now);
+                self.enter(Phase::Asking(question));
             }
             Route::Batch { publisher, sequence } => {
                 let batch = context.log.batch_after(publisher, Sequence(sequence));
@@ -170,29 +160,22 @@ impl Connection {
                     Ok(_) => (http::NOT_FOUND, NO_BATCH.into()),
                     Err(_) => (http::UNAVAILABLE, UNREADABLE_BATCH.into()),
                 };
-                self.respond(status, http::TEXT, &body, context);
+                self.respond(status, http::TEXT, &body);
             }
             Route::Roster(number) => {
                 let roster = context.roster.load();
                 match crate::members::membership(&roster, number.unwrap_or(roster.number())) {
-                    Some(it) => {
-                        self.respond(http::OK, http::JSON, &format!("{}\n", serde_json::json!(it)), context)
-                    }
+                    Some(it) => self.respond(http::OK, http::JSON, &format!("{}\n", serde_json::json!(it))),
                     None => {
                         let body = format!("This node's newest roster is number {}.\n", roster.number());
-                        self.respond(http::NOT_FOUND, http::TEXT, &body, context)
+                        self.respond(http::NOT_FOUND, http::TEXT, &body)
                     }
                 }
             }
             Route::Block(number) => self.respond_with_proof(number, context),
             Route::Upgrade(_, pass) if !context.streams.has_room(&context.gate, &pass, self.socket()) => {
                 tally.connections_shed.add(1);
-                self.respond(
-                    http::UNAVAILABLE,
-                    http::TEXT,
-                    &format!("Sorry: {}.\n", CloseReason::Full),
-                    context,
-                );
+                self.respond(http::UNAVAILABLE, http::TEXT, &format!("Sorry: {}.\n", CloseReason::Full));
             }
             Route::Upgrade(accept, pass) => {
                 self.pass = pass;
@@ -207,7 +190,7 @@ impl Connection {
                     &tally.bad_frames
                 }
                 .add(1);
-                self.respond(status, http::TEXT, &format!("{why}\n"), context);
+                self.respond(status, http::TEXT, &format!("{why}\n"));
             }
         }
         true
@@ -322,7 +305,7 @@ impl Connection {
 
     fn welcome(&mut self, context: &mut Context) {
         context.streams.add(&self.pass);
-        self.enter(Phase::Streaming, context.now);
+        self.enter(Phase::Streaming);
         self.wire.send(&Message::Welcome(context.welcome.clone()));
         self.wire.send(&Message::Event(Event::Health(context.health)));
         // A subscriber needs the node's time before its first order, to tell whether that is stale.

@@ -3,6 +3,7 @@
 use std::io::{Read, Write};
 use std::process::Command;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use evencast_client::{
     CloseReason, Connection, Endpoint, Error, Message, PublishError, Publisher, Refusal, Request, Start,
@@ -90,6 +91,34 @@ async fn whoever_is_on_the_path_cannot_read_the_credential_or_an_order() {
     drop(publisher);
     let seen = overheard.await.unwrap();
     assert!(!seen.contains(CREDENTIAL) && !seen.contains("buy 10 at 99"));
+}
+
+/// 168.1. TLS needs an answer from the server before the client can say who it is.
+#[tokio::test]
+async fn a_pause_of_the_server_uses_up_no_clients_time_to_greet() {
+    let (mut rig, pause) = (secure_rig(), Arc::new(Mutex::new(Duration::ZERO)));
+    let next_pause = Arc::clone(&pause);
+    rig.settings.tape.clock = Arc::new(move || {
+        let pause = std::mem::take(&mut *next_pause.lock().unwrap());
+        std::thread::sleep(pause);
+        evencast_sys::host::clock::now()
+    });
+    rig.restart();
+    let node = rig.core().link().endpoints()[0].address().unwrap();
+    let (mut to_node, mut idle) =
+        (TcpStream::connect(node).await.unwrap(), TcpStream::connect(node).await.unwrap());
+    until(|| rig.core().link().connections() == 2).await;
+    *pause.lock().unwrap() = Duration::from_millis(5500);
+    until(|| pause.lock().unwrap().is_zero()).await;
+
+    let relay = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let endpoint = Endpoint::Tls { host: "127.0.0.1".into(), port: relay.local_addr().unwrap().port() };
+    tokio::spawn(async move {
+        tokio::io::copy_bidirectional(&mut relay.accept().await.unwrap().0, &mut to_node).await
+    });
+    Connection::open(&Target { endpoint, ..rig.target.clone() }).await.unwrap();
+    let end = tokio::time::timeout(PATIENCE, idle.read(&mut [0])).await;
+    assert_eq!(end.expect("a stranger that says nothing stayed").unwrap(), 0);
 }
 
 /// Each way takes more than a socket holds.
