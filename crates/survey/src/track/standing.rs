@@ -308,7 +308,9 @@ impl Tracker {
         let former = subnet.former_cap.filter(|_| subnet.cap().is_none()).map(|it| it.0);
         let caps = [evidence.beyond, parted_at, peer.flow.cap(), former, peer.former_own];
         evidence.beyond = caps.into_iter().flatten().min();
-        let is_near = |cap| peer.own.is_some_and(|own| own <= cap + NOTICEABLE * 2);
+        // A way that parts at this node's own router has a cap of zero, since no comparison times that router. Its peer
+        // is held to the limit for a member next door.
+        let is_near = |cap: Micros| peer.own.is_some_and(|own| own <= cap.max(NEXT_DOOR) + NOTICEABLE * 2);
         let cut_at = match subnet.finding.blind() {
             Some(_) => self.nearer_than_beacons(subnet).filter(|_| subnet.shortfalls >= SHORTFALLS_TO_PART),
             None => parted_at.filter(|&it| it + NEWS < gauge.floor),

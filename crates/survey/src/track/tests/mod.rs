@@ -59,6 +59,7 @@ struct Bench {
     refuses: bool,
     /// How many routers the member's answers seem to have passed, if it gives any. They come late.
     member_hops: Option<u8>,
+    member_rtt: Micros,
     /// A queue in the sender's uplink adds this much in three seconds of every six.
     pulse: Micros,
     /// Until then, that uplink adds 20 ms or nothing to each packet, as is drawn every 150 ms.
@@ -119,6 +120,7 @@ impl Bench {
             cut_after: None,
             refuses: false,
             member_hops: None,
+            member_rtt: Micros(200_000),
             pulse: Micros::ZERO,
             bursts_until: Instant::ZERO,
             growth: Default::default(),
@@ -202,7 +204,7 @@ impl Bench {
         Some(Heard {
             from: to,
             kind: ReplyKind::Echo,
-            rtt: Micros(200_000),
+            rtt: self.member_rtt,
             hops_back,
             serial: None,
             depth: None,

@@ -70,6 +70,19 @@ fn a_beacon_is_checked_before_a_node_starts_with_no_blind_address() {
 }
 
 #[test]
+fn a_way_that_parts_at_the_senders_own_router_is_held_to_the_limit_for_next_door() {
+    for (member_us, progress) in [(2200, Progress::Done), (2600, Progress::Parted)] {
+        for mut bench in benches(None) {
+            (bench.way, bench.member_hops, bench.member_rtt) = (vec![(1, 0)], Some(1), Micros(member_us));
+            bench.routes = vec![(address(BEACON), vec![(1, 0), (BEACON, 1)])];
+            bench.run(60);
+            assert_eq!(bench.tracker.standings.one_way(PEER), Some(Duration::ZERO));
+            assert!(bench.is(progress), "{member_us} us");
+        }
+    }
+}
+
+#[test]
 fn a_saved_way_is_traced_again_before_a_node_starts() {
     for mut bench in PROOFS.into_iter().flat_map(|blind| shortened(blind, vec![LAST])) {
         bench.restart();
