@@ -32,6 +32,7 @@ if os.getpid() != 1:
 TESTS = Path(__file__).resolve().parent
 sys.path.append(str(TESTS.parent / "clients/python/src"))
 CONTROL, CALLED_FROM, nodes, began = os.environ.get("CONTROL") == "1", os.getcwd(), {}, time.time()
+CREDENTIAL = ""  # what this file's clients present, if a script gives its nodes one
 
 
 def say(*words):
@@ -112,6 +113,15 @@ def resume(*some):
     [nodes[n].send_signal(signal.SIGCONT) for n in some]
 
 
+def helpers_ms(n):
+    """The processor time of the threads that help node n's core thread under a backlog."""
+    tasks = Path(f"/proc/{nodes[n].pid}/task").glob("*")
+    with contextlib.suppress(OSError):
+        helpers = [it for it in tasks if (it / "comm").read_text() == "evencast-help\n"]
+        return sum(int((it / "schedstat").read_text().split()[0]) for it in helpers) // 10**6
+    return 0
+
+
 def wipe(n):
     shutil.rmtree(f"data{n}")
 
@@ -167,8 +177,9 @@ def dial(n, first, timeout=10):
 
 
 def page(n, path, timeout=3):
+    header = CREDENTIAL and f"Authorization: Bearer {CREDENTIAL}\r\n"
     return (
-        dial(n, f"GET {path} HTTP/1.1\r\nHost: localhost\r\n\r\n".encode(), timeout)
+        dial(n, f"GET {path} HTTP/1.1\r\nHost: localhost\r\n{header}\r\n".encode(), timeout)
         .makefile("rb")
         .read()
         .split(b"\r\n\r\n", 1)[1]
@@ -230,8 +241,9 @@ def decode(kind, b):
 class Link:
     """One binary stream. `cursor` is "now", or a dict, in which {} is the beginning."""
 
-    def __init__(self, n, cursor=None):
-        self.socket, self.input, self.seen = dial(n, b"\xecEVC" + frame(1, b"\1\0")), b"", []
+    def __init__(self, n, cursor=None, token=None):
+        hello = frame(1, b"\1\0" + (token or CREDENTIAL).encode())
+        self.socket, self.input, self.seen = dial(n, b"\xecEVC" + hello), b"", []
         if cursor == "now":
             self.socket.sendall(frame(3))
         elif cursor is not None:

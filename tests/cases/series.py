@@ -3,24 +3,33 @@
 
 import argparse
 import contextlib
-import json
 import os
 import random
 import shutil
+import sys
+import threading
 import time
 from pathlib import Path
 
 import rig
 import series_clients as clients
+import series_engines as engines
+import series_tokens as tokens
 from rig import CALLED_FROM, ec, nodes, status, until
-from series_check import judge
+from series_check import judge, read
 from series_clients import FIRM, members, note, spawn
+
+# isort: split
+sys.path.append(str(rig.TESTS / "record"))
+from disks import drop_unsynced
 
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("binary")
 parser.add_argument("out", type=Path(CALLED_FROM).joinpath, help="a new folder for the record and the logs")
 parser.add_argument("--seed", type=int, default=1)
-parser.add_argument("--nodes", type=int, default=6, choices=range(4, 13), help="the number of founders")
+parser.add_argument("--nodes", type=int, default=6, choices=range(4, 31), help="the number of founders")
+parser.add_argument("--clerks", type=int, default=4, help="no roster leaves fewer")
+parser.add_argument("--threads", type=int, default=2, help="with 2 or more, further threads read a backlog")
 parser.add_argument("--seconds", type=int, default=300)
 parser.add_argument("--mib", type=int, default=2, help="the retention of every node but the first")
 parser.add_argument("--steps", help="the steps to draw from, between commas; by default all")
@@ -42,6 +51,10 @@ def present():
     return [n for n in members if n not in away]
 
 
+def start(*some, **env):
+    [rig.start(n, **rig.host(n), **env) for n in some]
+
+
 def hand_out(*some):
     for n in some:
         shutil.copy("venue.toml", "next.toml"), os.rename("next.toml", f"venue{n}.toml")
@@ -49,8 +62,10 @@ def hand_out(*some):
 
 def enact(*proposal, but=None):
     """One running member gets the roster, and passes it on."""
-    ec("venue", "propose", *proposal)
+    if ec("venue", "propose", *proposal, unless="this would change nothing") is None:
+        return
     ec("venue", "sign", "--key", "venue.toml.key", "--accept-late"), ec("venue", "submit")
+    note("enacted", words=proposal)
     hand_out(rng.choice([n for n in members if n in nodes and n != but] or [1]))
 
 
@@ -59,7 +74,8 @@ def configure(n):
     Path(f"{n}.toml").write_text(
         f'version = 1\nkey_file = "{n}.key"\nvenue_file = "venue{n}.toml"\ndata_dir = "data{n}"\n'
         f'[api]\nlisten = ["unix:/run/w/{n}.sock", "127.0.0.1:{clients.port(n)}"]\n'
-        f"[log]\nretention_mib = {options.mib if n > 1 else 1024}\n"
+        f'credential_file = "all.credential"\n[log]\nretention_mib = {options.mib if n > 1 else 1024}\n'
+        f"[sender]\nthreads = {options.threads}\n{tokens.tables()}"
     )
     return "add", f"n{n}", f"127.0.1.{n}:7400", ec("keygen", f"{n}.key")
 
@@ -75,17 +91,37 @@ def kill(n):
     if n in nodes:
         if nodes[n].poll() is not None and n in members:
             note("crash", who=n, text=f"the node exited with {nodes[n].returncode}")
-        rig.kill(n), nodes.pop(n), paused.discard(n)
+        note("helpers", ms=rig.helpers_ms(n)), rig.kill(n), nodes.pop(n), paused.discard(n)
 
 
 @step
 def restart(n):
-    kill(n), rig.start(n)
+    kill(n), start(n)
 
 
 @step
 def blackout(_):
-    [kill(n) for n in members], rig.start(*present())
+    [kill(n) for n in members], start(*present())
+
+
+@step
+def cut_power(n):
+    """The writes that were not synced are lost, and syncs may have hung just before."""
+    some, state = rng.choice(([n], rng.sample(members, 3), members)), rng.choice(("sound", "sync-hangs"))
+    some = [it for it in some if it in nodes]
+    [rig.host(it, disk=state) for it in some], time.sleep(rng.uniform(0.02, 0.6)), rig.pause(*some)
+    [kill(it) for it in some], rig.say(" ", some, state, sum(drop_unsynced(it, rng) for it in some))
+    [rig.host(it, disk="sound") for it in some], start(*some)
+
+
+@step
+def slow_disk(n):
+    rig.host(n, disk="slow")
+
+
+@step
+def rush(_):
+    clients.rush.set(), threading.Timer(2, clients.rush.clear).start()
 
 
 @step
@@ -114,7 +150,8 @@ def lose_datagrams(_):
 
 @step
 def mend(_=None):
-    rig.block(), rig.resume(*paused), paused.clear(), rig.start(*[n for n in present() if n not in nodes])
+    [rig.host(n, disk="sound") for n in members]
+    rig.block(), rig.resume(*paused), paused.clear(), start(*[n for n in present() if n not in nodes])
 
 
 @step
@@ -132,14 +169,21 @@ def back_up(n):
 @step
 def wipe(n):
     if may_lose(n):
-        kill(n), rig.wipe(n), bare.add(n), say("lost", n), hand_out(n), rig.start(n)
+        kill(n), rig.wipe(n), bare.add(n), say("lost", n), hand_out(n), start(n)
+
+
+@step
+def lose_log(n):
+    """The clerk's file is kept, and refers to batches in that log."""
+    if may_lose(n):
+        kill(n), rig.sh(f"rm -rf data{n}/log"), bare.add(n), say("lost", n, "log"), hand_out(n), start(n)
 
 
 @step
 def restore(n):
     if may_lose(n) and Path(f"backup{n}", part := rng.choice(("", "", "log", "tape", "clerk"))).exists():
         kill(n), rig.sh(f"rm -rf data{n}/{part}; cp -a backup{n}/{part} data{n}/{part}")
-        bare.add(n), say("lost" if part in ("", "log") else "damaged", n, part), hand_out(n), rig.start(n)
+        bare.add(n), say("lost" if part in ("", "log") else "damaged", n, part), hand_out(n), start(n)
 
 
 @step
@@ -157,40 +201,52 @@ def damage(n):
                     count := rng.choice((0, 1, 4096))
                 ) else file.truncate()
             say("damaged", n, f"{path} at {size - left} of {size}, {count or 'cut'}")
-        rig.start(n)
+        start(n)
 
 
 @step
 def admit(_):
-    if len(members) < min(12, options.nodes + 2):
-        enact(*configure(n := next(ids))), hand_out(n), members.append(n), rig.start(n), say("joined", n)
-        spawn(clients.trader, f"trader{n}", n)
+    if len(members) < options.nodes + 2:
+        enact(*configure(n := next(ids))), hand_out(n), members.append(n), start(n), say("joined", n)
+        spawn(clients.trader, f"trader{n}", n), spawn(engines.engine, f"engine{n}", n)
 
 
 @step
 def remove(n):
     """Its node runs on until the next recovery."""
-    if n not in FIRM and len(clerks - {n}) >= 4:
+    if n not in FIRM and len(clerks - {n}) >= options.clerks:
         members.remove(n), clerks.discard(n), say("left", n), enact("remove", f"n{n}")
 
 
 @step
 def name_clerks(_):
-    if (some := set(rng.sample(members, rng.randint(4, len(members))))) != clerks:
+    if (some := set(rng.sample(members, rng.randint(options.clerks, len(members))))) != clerks:
         clerks.clear(), clerks.update(some), rig.say(" ", some), enact("clerks", *[f"n{n}" for n in some])
+
+
+@step
+def regroup(n):
+    """The writers' firm stays as it is. `load.py` changes that one."""
+    if len(others := [it for it in members if it not in FIRM]) > 1:
+        enact("firm", *[f"n{it}" for it in rng.sample(others, 2)])
+
+
+@step
+def share(n):
+    enact("share", f"n{n}", rng.randint(1, 9))
 
 
 @step
 def revoke(n):
     enact("revoke", f"n{n}", ec("keygen", "new.key"), but=n), time.sleep(rng.uniform(0, 3))
-    kill(n), os.rename("new.key", f"{n}.key"), hand_out(n), rig.start(n)
+    kill(n), os.rename("new.key", f"{n}.key"), hand_out(n), start(n)
 
 
 @step
 def rekey(n):
     command = "venue", "rekey", "--config", f"{n}.toml"
     hand_out(n), ec(*command), enact("requests", f"n{n}-rekey.request"), time.sleep(rng.uniform(0, 3))
-    kill(n), hand_out(n), ec(*command, "--finish"), rig.start(n), time.sleep(rng.uniform(0, 3))
+    kill(n), hand_out(n), ec(*command, "--finish"), start(n), time.sleep(rng.uniform(0, 3))
     enact("requests", f"n{n}-rekey-finish.request"), rig.sh("rm *.request")
 
 
@@ -240,13 +296,14 @@ def recover(is_last=False):
 
 
 def main():
-    options.out.mkdir(parents=True), ec("venue", "new", "case")
+    options.out.mkdir(parents=True), ec("venue", "new", "case"), tokens.make()
+    clients.record = (options.out / "record.jsonl").open("w", buffering=1)
     members.extend(next(ids) for _ in range(options.nodes)), clerks.update(members)
     [ec("venue", *configure(n)) for n in members]
     ec("venue", "clerks", *[f"n{n}" for n in members]), ec("venue", "found")
     enact("firm", *[f"n{n}" for n in FIRM]), hand_out(*members)
     # The copies of the venue file have no permit. No later start is given one.
-    rig.start(*members, EVENCAST_FOUND="1")
+    start(*members, EVENCAST_FOUND="1")
     rig.need(rig.ready(*members, limit=90), "a cold start"), [back_up(n) for n in members]
     (
         [spawn(clients.trader, f"trader{n}", n) for n in members],
@@ -260,6 +317,14 @@ def main():
     spawn(clients.bookmarked, "bookmark-of-three", (3, 2, 1)), spawn(clients.bookmarked, "bookmark", None, 60)
     spawn(clients.bookmarked, "bookmark-of-some", None, 10, some)
     [spawn(clients.tape_reader, f"tape{homes[0]}", homes) for homes in ([1], [2], members[::-1])]
+    spawn(clients.awaiting, "asyncio", 3), spawn(clients.javascript_writer, "writer-js")
+    (
+        spawn(clients.sieve, "sieve", some),
+        spawn(tokens.capped, "trader-capped"),
+        spawn(tokens.forbidden, "others"),
+    )
+    spawn(engines.archive, "archive", options.out), spawn(engines.late_engine, "late-engine")
+    [spawn(engines.engine, f"engine{n}", n) for n in members]
 
     kinds, stop_at = options.steps.split(",") if options.steps else list(STEPS), time.time() + options.seconds
     is_well = True
@@ -278,10 +343,11 @@ def main():
         for n in members:
             spawn(clients.subscriber, f"replay{n}", n, 0, True).join(120)
             spawn(clients.tape_reader, f"tape-replay{n}", [n], last).join(60)
+        spawn(clients.tape_reader, "tape-replay-archive", ["archive"], last).join(60)
+        spawn(engines.read_rosters, "rosters", status(1)["roster_number"]).join(60)
         note("end", number=last)
     clients.over.set(), time.sleep(1), rig.kill(*nodes)
-    (options.out / "record.json").write_text(text := json.dumps(clients.record[:]))
-    rig.leave(judge(json.loads(text)))
+    clients.writing.acquire(), rig.leave(judge(read(options.out)))
 
 
 main()

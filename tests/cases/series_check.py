@@ -3,6 +3,7 @@
 
 import json
 import sys
+import zlib
 from collections import Counter, defaultdict
 from itertools import pairwise
 from pathlib import Path
@@ -15,6 +16,11 @@ def place(order):
     return order["publisher"], order["sequence"]
 
 
+def folded(state, orders):
+    """What an engine of the series makes of a block's orders."""
+    return zlib.crc32(repr([(*place(it), it["label"]) for it in orders if not it["void"]]).encode(), state)
+
+
 def covers(event, publisher, sequence):
     return event["publisher"] == publisher and event["start"] <= sequence < event["end"]
 
@@ -22,8 +28,11 @@ def covers(event, publisher, sequence):
 class Check:
     def __init__(self, record):
         self.record, self.counts, self.breaches = record, Counter(), defaultdict(list)
+        self.kinds = defaultdict(list)
+        [self.kinds[it["kind"]].append(it) for it in record]
         self.sent = {it["label"]: it for it in self.rows("sent")}
         self.read_blocks(), self.check_tape(), self.check_outcomes()
+        self.check_members(), self.check_engines(), self.check_tokens(), self.check_sieves()
         streams, self.meanings = defaultdict(list), dict(self.taped)
         for it in self.rows(*EVENTS):
             streams[it["who"]].append(it)
@@ -34,7 +43,7 @@ class Check:
             self.hold(promise, not self.rows(kind), self.rows(kind))
 
     def rows(self, *kinds):
-        return [it for it in self.record if it["kind"] in kinds]
+        return self.kinds[kinds[0]] if len(kinds) == 1 else [it for it in self.record if it["kind"] in kinds]
 
     def hold(self, promise, holds, *evidence):
         self.counts[promise] += 1
@@ -81,6 +90,73 @@ class Check:
                     if it["writer"] or it["label"] not in retried:
                         self.hold("Turns", sent["call"] > calls.get(sent["who"], -1), it)
                         calls[sent["who"]] = sent["call"]
+
+    def check_members(self):
+        """The blocks' changes must lead to what each roster says, and that to what the signers enacted."""
+        rosters, firms, before = {}, {}, None
+        for it in self.rows("roster"):
+            self.hold("Rosters", rosters.setdefault(it["number"], it["members"]) == it["members"], it)
+        if not self.is_whole:
+            return
+        for number, block in self.blocks.items():
+            former = firms.copy()
+            for member, kind, firm in block["changes"]:
+                self.hold("Changes", (member in firms) != (kind == "admitted"), number, member, kind)
+                firms.pop(member, None) if kind == "removed" else firms.update({member: firm})
+            for it in block["orders"]:
+                firm = former.get(it["publisher"], firms.get(it["publisher"]))
+                self.hold("Firms", it["firm"] == firm, number, it, firm)
+            if block["changes"] or block["roster"] != before:
+                before = block["roster"]
+                listed = {member: firm for member, firm, _ in rosters[before]}
+                self.hold("Changes", firms == listed, number, firms.copy(), listed)
+        self.hold("Rosters", before == max(rosters), before, max(rosters))
+        told = Counter((kind, member) for it in self.blocks.values() for member, kind, _ in it["changes"])
+        enacted = [it["words"] for it in self.rows("enacted")]
+        for number, (change, *words) in enumerate(enacted, max(rosters) - len(enacted) + 1):
+            listed = {f"n{member}": (member, firm, keys) for member, firm, keys in rosters[number]}
+            if change == "firm":
+                is_true = all(listed[it][1] == listed[words[0]][0] for it in words)
+            elif change in ("add", "revoke"):
+                is_true = words[0] in listed and listed[words[0]][2] == words[-1:]
+            else:
+                is_true = change != "remove" or words[0] not in listed
+            self.hold("Rosters", is_true, number, change, words)
+            # A member that comes and goes while the tape stands still is in no block.
+            if change == "revoke" and (member := listed[words[0]][0]) in firms:
+                admitted_with = next(it["roster"] for it in self.blocks.values() if is_about(it, member))
+                self.hold("Changes", told["revoked", member] or admitted_with >= number, number, member)
+
+    def check_engines(self):
+        states, state = {}, 0
+        for number, block in self.blocks.items() if self.is_whole else ():
+            states[number] = state = folded(state, block["orders"])
+        for it in self.rows("restored", "state") if self.is_whole else ():
+            is_true = it["number"] not in states or states[it["number"]] == it["state"]
+            self.hold("Snapshots" if it["kind"] == "restored" else "Engines", is_true, it)
+        self.hold("Engines", not self.rows("disputed"), self.rows("disputed"))
+
+    def check_tokens(self):
+        for it in self.rows("tried"):
+            self.hold("Scopes", not it["was_allowed"], it)
+        for it in self.rows("flooded"):
+            self.hold("Rates", it["taken"] <= it["rate"] * (it["seconds"] + 1) + 1, it)
+        for it in self.rows("told"):
+            is_capped = self.sent[it["label"]]["who"] == "trader-capped"
+            self.hold("Rates", is_capped or it.get("reason") != "over_rate", it)
+        for it in self.rows("crowded"):
+            self.hold("Connections", it["served"] <= it["most"], it)
+
+    def check_sieves(self):
+        for it in self.rows("sieved") if self.is_whole else ():
+            for at, (number, hash_, labels) in enumerate(it["blocks"]):
+                block, prefixes = self.blocks[number], tuple(it["prefixes"])
+                due = [order["label"] for order in block["orders"] if order["label"].startswith(prefixes)]
+                is_true = (number, hash_, labels) == (it["blocks"][0][0] + at, block["hash"], due)
+                self.hold("Sieve", is_true, it["since"], number, labels, due)
+            for number, *_ in it["blocks"][:1]:
+                earlier = self.blocks.get(number - 1, {"end": 0})["end"]
+                self.hold("Since", earlier <= it["since"], it["since"], number, earlier)
 
     def check_outcomes(self):
         shown = {it["label"] for it in self.rows("Order") + self.orders}
@@ -140,6 +216,10 @@ class Check:
                 self.hold("NewHolder", is_told, who, holder)
 
 
+def is_about(block, member):
+    return any(it[0] == member for it in block["changes"])
+
+
 def may_be_lost(sent, told, steps):
     """Whether the order's node left, or lost its disk before the venue had recovered."""
     for it in steps:
@@ -152,9 +232,16 @@ def may_be_lost(sent, told, steps):
     return False
 
 
+def read(out):
+    with Path(out, "record.jsonl").open() as file:
+        return [json.loads(line) for line in file]
+
+
 def judge(record):
     check = Check(record)
     print("outcomes:", dict(Counter(it["outcome"] for it in check.rows("told"))))
+    print("steps:", dict(Counter(it["what"] for it in check.rows("step"))))
+    print(f"Helpers had run for {sum(it['ms'] for it in check.rows('helpers'))} ms in killed nodes.")
     print("checks:", dict(check.counts))
     for promise, breaches in check.breaches.items():
         print(
@@ -164,7 +251,7 @@ def judge(record):
     return 1 if check.breaches else 0 if check.is_whole else 2
 
 
-def plant(text):
+def plant(out):
     """Plants one breach at a time in a sound record. The checker must name each."""
 
     def row(check, kind, **fields):
@@ -208,15 +295,26 @@ def plant(text):
         "NewHolder": lambda it: [follow(it, "KeyReplaced", roster=0) for _ in range(2)],
         "Innocence": lambda it: follow(it, "barred"),
         "Recovery": lambda it: row(it, "end").update(number=1 << 30),
+        "Firms": lambda it: counted(it).update(firm=99),
+        "Changes": lambda it: it.blocks[0]["changes"].pop(),
+        "Rosters": lambda it: row(it, "roster")["members"].pop(),
+        "Snapshots": lambda it: row(it, "restored").update(state=0),
+        "Engines": lambda it: row(it, "state").update(state=0),
+        "Scopes": lambda it: row(it, "tried").update(was_allowed=True),
+        "Rates": lambda it: row(it, "flooded").update(taken=10_000),
+        "Connections": lambda it: row(it, "crowded").update(served=3),
+        "Sieve": lambda it: next(it for it in it.rows("sieved") if it["blocks"])["blocks"][0][2].append(
+            "other"
+        ),
+        "Since": lambda it: [row.update(since=0) for row in it.rows("sieved")],
     }
-    before, missed = Check(json.loads(text)).breaches, []
+    before, missed = Check(read(out)).breaches, []
     for promise, spoil in plants.items():
-        spoil(check := Check(json.loads(text)))
+        spoil(check := Check(read(out)))
         missed += [promise] * (len(Check(check.record).breaches[promise]) <= len(before[promise]))
     print(f"Of {len(plants)} planted breaches, the checker missed {missed or 'none'}.")
     return int(bool(missed))
 
 
 if __name__ == "__main__":
-    text = Path(sys.argv[1], "record.json").read_text()
-    sys.exit(plant(text) if "--plant" in sys.argv else judge(json.loads(text)))
+    sys.exit(plant(sys.argv[1]) if "--plant" in sys.argv else judge(read(sys.argv[1])))

@@ -1,5 +1,6 @@
-"""The clients of series.py. Each is a thread that adds all that it sends and gets to `record`."""
+"""The clients of series.py. Each is a thread that writes all that it sends and gets to `record`."""
 
+import asyncio
 import itertools
 import json
 import random
@@ -13,19 +14,21 @@ from pathlib import Path
 
 import evencast
 
-record, members, threads = [], [], []
-quiet, over = threading.Event(), threading.Event()
+record, writing, members, threads, tokens = None, threading.Lock(), [], [], {}
+quiet, over, rush = threading.Event(), threading.Event(), threading.Event()
 FIRM = (1, 2, 3)
 VISIT = (
     "node",
     "--no-warnings",
     "--experimental-websocket",
-    Path(__file__).resolve().with_name("series_subscriber.mjs"),
+    Path(__file__).resolve().with_name("series_visit.mjs"),
 )
 
 
 def note(kind, **fields):
-    record.append({"kind": kind, "at": time.time(), **fields})
+    line = json.dumps({"kind": kind, "at": time.time(), **fields})
+    with writing:
+        record.write(line + "\n")
 
 
 def spawn(client, name, *arguments):
@@ -47,8 +50,20 @@ def port(n):
     return 7500 + n
 
 
+def visit(role, homes, token, **terms):
+    """What one run of a JavaScript client prints."""
+    terms |= {"role": role, "urls": [f"ws://127.0.0.1:{port(n)}" for n in homes], "token": tokens[token]}
+    pipe = subprocess.PIPE
+    with subprocess.Popen(VISIT, stdin=pipe, stdout=pipe, stderr=pipe, text=True) as run:
+        json.dump(terms, run.stdin), run.stdin.close()
+        yield from map(json.loads, run.stdout)
+        failure = run.stderr.read()
+    assert run.returncode == 0, failure
+
+
 def label(data):
-    return data and f"{data.split(b' ')[0].decode()} {zlib.crc32(data):x}" or ""
+    """A writer's empty orders have none, and nor have attestations, since many members send the same."""
+    return f"{data.split(b' ')[0].decode()} {zlib.crc32(data):x}" if data[:1].isalpha() else ""
 
 
 def submit(publisher, name, call, node=None):
@@ -71,15 +86,17 @@ def ended(waiting):
             try:
                 told[stage] = getattr(pending, stage)()
             except evencast.EvencastError as error:
-                told.update(outcome=type(error).__name__, text=str(error))
+                told.update(
+                    outcome=type(error).__name__, text=str(error), reason=getattr(error, "reason", None)
+                )
         note("told", label=label(data), tries=tries, publisher=pending.publisher, **told)
         yield told["outcome"], (data, terms, tries + 1, pending.id)
 
 
-def connect(homes):
+def connect(homes, token="desk"):
     while True:
         with suppress(OSError):
-            return evencast.Publisher(endpoints(*homes))
+            return evencast.Publisher(endpoints(*homes), credential=tokens[token])
         time.sleep(0.5)
 
 
@@ -88,7 +105,7 @@ def trader(name, *homes):
     first, second = connect(homes), connect(homes)
     waiting, retries, calls = [], [], itertools.count()
     while (is_trading := not quiet.is_set() and homes[0] in members) or waiting:
-        time.sleep(random.uniform(0, 0.2 if homes[0] in FIRM else 1))
+        time.sleep(0.02) if rush.is_set() else rush.wait(random.uniform(0, 0.2 if homes[0] in FIRM else 1))
         for outcome, retry in ended(waiting):
             if random.random() < {"OutcomeUnknown": 0.7, "Confirmed": 0.1, "Expired": 0.3}.get(outcome, 0):
                 retries.append((time.time() + random.uniform(0, random.choice((2, 30, 170))), retry))
@@ -107,7 +124,9 @@ def writer(name, standby):
     while not quiet.wait(random.uniform(0, 5)):
         homes, lease = endpoints(*random.sample(FIRM, 3)), random.choice((1, 5, 30))
         try:
-            publisher = evencast.Writer("maker", homes, lease_s=lease, standby=standby, timeout_s=10)
+            publisher = evencast.Writer(
+                "maker", homes, lease_s=lease, standby=standby, timeout_s=10, credential=tokens["desk"]
+            )
         except (evencast.EvencastError, OSError):
             continue
         life, waiting, calls, stop_at = f"{name}.{next(lives)}", [], itertools.count(), time.time() + 30
@@ -122,30 +141,85 @@ def order_of(it):
     return {**place, "id": it.id, "instant": it.instant_ns, "label": label(it.data)}
 
 
+def note_library_event(name, it):
+    match it:
+        case evencast.Order():
+            note("Order", who=name, repeat=it.repeat, **order_of(it))
+        case evencast.Gap() | evencast.Abandoned() | evencast.Superseded():
+            note(type(it).__name__, who=name, publisher=it.publisher, start=it.start, end=it.end)
+        case evencast.Restart():
+            note("Restart", who=name, publisher=it.publisher, end=it.next)
+        case evencast.KeyReplaced():
+            note("KeyReplaced", who=name, publisher=it.publisher, roster=it.roster)
+        case evencast.Fork(equivocated=True):
+            note("barred", who=name, publisher=it.publisher)
+
+
 def subscriber(name, home=None, longest_nap=0, until_live=False, prefixes=()):
     """With no home, it moves between nodes by its saved cursor."""
     saved, selected = "beginning", [it.encode() for it in prefixes]
     note("selected", who=name, prefixes=prefixes)
     while not over.wait(0.05):
         n, move_at = home or random.choice(members), time.time() + random.uniform(0.1, 4)
-        with suppress(OSError), evencast.Subscriber(endpoints(n), start=saved, prefixes=selected) as reader:
+        terms = {"start": saved, "prefixes": selected, "credential": tokens["viewer"]}
+        with suppress(OSError), evencast.Subscriber(endpoints(n), **terms) as reader:
             note("moved", who=name, node=n)
             while not over.is_set() and (home or quiet.is_set() and n in members or time.time() < move_at):
-                match it := reader.receive(0.2):
-                    case evencast.Order():
-                        note("Order", who=name, repeat=it.repeat, **order_of(it))
-                    case evencast.Gap() | evencast.Abandoned() | evencast.Superseded():
-                        note(type(it).__name__, who=name, publisher=it.publisher, start=it.start, end=it.end)
-                    case evencast.Restart():
-                        note("Restart", who=name, publisher=it.publisher, end=it.next)
-                    case evencast.KeyReplaced():
-                        note("KeyReplaced", who=name, publisher=it.publisher, roster=it.roster)
-                    case evencast.Fork(equivocated=True):
-                        note("barred", who=name, publisher=it.publisher)
-                    case evencast.Live() if until_live:
-                        return
+                note_library_event(name, it := reader.receive(0.2))
+                if until_live and isinstance(it, evencast.Live):
+                    return
             saved = json.loads(json.dumps(reader.save(brief=random.random() < 0.5)))
         quiet.wait(random.choice((0, 0, 0, random.uniform(0, longest_nap))))
+
+
+def awaiting(name, home):
+    """A trader and a subscriber on one loop of asyncio. Many of the subscriber's waits are cancelled."""
+
+    async def settle(attempt):
+        with suppress(evencast.EvencastError):
+            await attempt[-1]
+        assert list(ended([attempt])), "the wait ended before the order did"
+
+    async def trade(publisher):
+        async with asyncio.TaskGroup() as group:
+            for call in itertools.takewhile(lambda _: not quiet.is_set(), itertools.count()):
+                group.create_task(settle(submit(publisher, name, call, home)))
+                await asyncio.sleep(random.uniform(0, 0.4))
+
+    async def read(reader):
+        while not over.is_set():
+            with suppress(TimeoutError):
+                async with asyncio.timeout(random.choice((0.001, 0.02, 0.5))):
+                    async for it in reader:
+                        note_library_event(name, it)
+
+    async def both(publisher, reader):
+        await asyncio.gather(trade(publisher), read(reader))
+
+    reader = evencast.Subscriber(endpoints(*FIRM[::-1]), start="beginning", credential=tokens["viewer"])
+    with connect([home]) as publisher, reader:
+        asyncio.run(both(publisher, reader))
+
+
+def javascript_writer(name):
+    for life in itertools.takewhile(lambda _: not quiet.wait(random.uniform(0, 30)), itertools.count()):
+        terms = {"life": f"{name}.{life}", "standby": random.random() < 0.5, "seconds": 15}
+        for it in visit("writer", random.sample(FIRM, 3), "desk", **terms):
+            note(it.pop("type"), label=label(it.pop("text").encode()), **it)
+
+
+def sieve(name, prefixes):
+    """The JavaScript reader of the tape, from a past time and with prefixes."""
+    while not quiet.wait(random.uniform(0, 10)):
+        since = time.time_ns() - random.randrange(20 * 10**9)
+        got = visit(
+            "tape", random.sample(members, 2), "viewer", since=f"{since}", prefixes=prefixes, seconds=5
+        )
+        blocks = [
+            [it["number"], it["hash"], [label(bytes.fromhex(order["bytes"])) for order in it["orders"]]]
+            for it in got
+        ]
+        note("sieved", who=name, since=since, prefixes=prefixes, blocks=blocks)
 
 
 def bookmarked(name, homes=None, longest_nap=0, prefixes=()):
@@ -154,16 +228,10 @@ def bookmarked(name, homes=None, longest_nap=0, prefixes=()):
     note("selected", who=name, prefixes=prefixes)
     while not over.wait(0.05):
         some, seconds = homes or [random.choice(members)], 40 if homes else random.uniform(0.1, 4)
-        urls, pipe = [f"ws://127.0.0.1:{port(n)}" for n in some], subprocess.PIPE
         note("moved", who=name, node=some)
-        with subprocess.Popen(VISIT, stdin=pipe, stdout=pipe, stderr=pipe, text=True) as visit:
-            json.dump({"urls": urls, "prefixes": prefixes, "start": saved, "seconds": seconds}, visit.stdin)
-            visit.stdin.close()
-            for it in map(json.loads, visit.stdout):
-                saved = it["text"] if it["type"] == "saved" else saved
-                note_event(name, it)
-            failure = visit.stderr.read()
-        assert visit.returncode == 0, failure
+        for it in visit("subscriber", some, "viewer", prefixes=prefixes, start=saved, seconds=seconds):
+            saved = it["text"] if it["type"] == "saved" else saved
+            note_event(name, it)
         quiet.wait(random.choice((0, 0, 0, random.uniform(0, longest_nap))))
 
 
@@ -190,7 +258,10 @@ def note_event(name, it):
 def tape_reader(name, homes, last=None):
     start = 0
     while not over.wait(0.05):
-        with suppress(OSError), evencast.Tape(endpoints(*homes), start=start) as tape:
+        with (
+            suppress(OSError),
+            evencast.Tape(endpoints(*homes), start=start, credential=tokens["viewer"]) as tape,
+        ):
             try:
                 while not over.is_set():
                     if isinstance(block := tape.receive(0.2), evencast.Block):
@@ -206,8 +277,13 @@ def note_block(name, block):
     orders = [
         order_of(it)
         | {"time": it.time_ns, "late": it.late, "expires": it.expires_ns, "void": it.void and it.void.name}
-        | {"writer": it.writer and [getattr(it.writer, field, 0) for field in ("number", "turn")]}
+        | {
+            "firm": it.firm,
+            "writer": it.writer and [getattr(it.writer, field, 0) for field in ("number", "turn")],
+        }
         for it in block.orders
     ]
     fields = {"hash": block.hash, "parent": block.parent, "orders": orders, "lapses": bool(block.lapsed)}
+    fields |= {"end": block.end_ns, "roster": block.roster}
+    fields |= {"changes": [[it.member, it.kind, it.firm] for it in block.changes]}
     note("block", who=name, number=block.number, block=fields)

@@ -13,6 +13,7 @@ from rig import (
     apart,
     block,
     ec,
+    helpers_ms,
     host,
     is_ready,
     kill,
@@ -27,7 +28,7 @@ from rig import (
     until,
     wipe,
 )
-from run import KEEPER, OPTIONS, OUT, N, now, recorder, rng
+from run import KEEPER, OPTIONS, OUT, THREADS, N, now, recorder, rng
 
 log, members, bare, backups, absent = recorder("faults", 1), list(range(1, N + 1)), set(), set(), {}
 named_clerks, LEAST_CLERKS = members[:], int(OPTIONS["least_clerks"])
@@ -52,7 +53,8 @@ def rest(*some):
 
 
 def down(*some, how=signal.SIGKILL):
-    look(), fault("down", some), kill(*some, how=how), [nodes.pop(n) for n in some]
+    look(), log("helpers", sum(map(helpers_ms, some)))
+    fault("down", some), kill(*some, how=how), [nodes.pop(n) for n in some]
 
 
 def up(*some):
@@ -94,9 +96,8 @@ def admit(n, how):
     Path(f"{n}.log").symlink_to(OUT / f"{n}.log")
     mib = 1024 if n == KEEPER else OPTIONS["mib"]
     config += f'[api]\nlisten = ["unix:/run/w/{n}.sock"]\n[log]\nretention_mib = {mib}\n'
-    Path(f"{n}.toml").write_text(
-        config + (f"[sender]\nlink_mbit_s = {OPTIONS['link']}\n" if "link" in OPTIONS else "")
-    )
+    config += "[sender]\n" + (f"link_mbit_s = {OPTIONS['link']}\n" if "link" in OPTIONS else "")
+    Path(f"{n}.toml").write_text(config + (f"threads = {THREADS}\n" if THREADS else ""))
 
 
 def hand_out(*some):

@@ -34,6 +34,7 @@ OPTIONS = {
     "writers": "0",
     "archive": "0",
     "auction": "0",
+    "threads": "0",
 } | dict(it.split("=") for it in sys.argv[3:])
 OUT, N, RATE, rng = (
     Path(CALLED_FROM, sys.argv[2]),
@@ -42,7 +43,7 @@ OUT, N, RATE, rng = (
     random.Random(OPTIONS["seed"]),
 )
 KINDS = OPTIONS["faults"].replace("ALL", ALL).replace("TAPE", TAPE).split(",")
-KEEPER = int(OPTIONS["keeper"])
+KEEPER, THREADS = int(OPTIONS["keeper"]), int(OPTIONS["threads"])
 OUT.mkdir(parents=True, exist_ok=True), [it.unlink() for it in OUT.iterdir()]
 now = time.monotonic
 
