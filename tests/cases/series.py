@@ -91,7 +91,11 @@ def kill(n):
     if n in nodes:
         if nodes[n].poll() is not None and n in members:
             note("crash", who=n, text=f"the node exited with {nodes[n].returncode}")
-        note("helpers", ms=rig.helpers_ms(n)), rig.kill(n), nodes.pop(n), paused.discard(n)
+        helpers_ms, votes = rig.helpers_ms(n), Path(f"data{n}/clerk/clerk.log")
+        rig.kill(n), nodes.pop(n), paused.discard(n)
+        note(
+            "killed", helpers_ms=helpers_ms, refers_to_log=votes.exists() and b"logged" in votes.read_bytes()
+        )
 
 
 @step

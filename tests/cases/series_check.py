@@ -104,7 +104,7 @@ class Check:
                 self.hold("Changes", (member in firms) != (kind == "admitted"), number, member, kind)
                 firms.pop(member, None) if kind == "removed" else firms.update({member: firm})
             for it in block["orders"]:
-                firm = former.get(it["publisher"], firms.get(it["publisher"]))
+                firm = firms.get(it["publisher"], former.get(it["publisher"]))
                 self.hold("Firms", it["firm"] == firm, number, it, firm)
             if block["changes"] or block["roster"] != before:
                 before = block["roster"]
@@ -241,7 +241,8 @@ def judge(record):
     check = Check(record)
     print("outcomes:", dict(Counter(it["outcome"] for it in check.rows("told"))))
     print("steps:", dict(Counter(it["what"] for it in check.rows("step"))))
-    print(f"Helpers had run for {sum(it['ms'] for it in check.rows('helpers'))} ms in killed nodes.")
+    reached = {key: sum(it[key] for it in check.rows("killed")) for key in ("helpers_ms", "refers_to_log")}
+    print(f"Of {len(check.rows('killed'))} killed nodes:", reached)
     print("checks:", dict(check.counts))
     for promise, breaches in check.breaches.items():
         print(

@@ -58,7 +58,7 @@ def restore(name):
 
 
 def engine(name, n):
-    """It reads with asyncio, and attests. If its node lacks the next block, it starts from a snapshot."""
+    """It reads with asyncio, and attests. If no source has the next block, it starts from a snapshot."""
     state, start, parent, end, attested = 0, 0, None, 0, None
 
     async def follow(tape):
@@ -77,7 +77,7 @@ def engine(name, n):
     while n in members and not quiet.wait(0.5):
         terms = {"start": start, "parent": parent, "credential": tokens["engine"]}
         try:
-            with evencast.Tape(endpoints(n), **terms) as tape:
+            with evencast.Tape(endpoints(n, "archive"), **terms) as tape:
                 asyncio.run(asyncio.wait_for(follow(tape), 30))
         except (evencast.TooOld, evencast.Rejected) as error:
             note("lacked", who=name, number=start, text=repr(error))

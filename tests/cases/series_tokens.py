@@ -81,5 +81,9 @@ def forbidden(_):
         what = random.choice(list(attempts))
         try:
             attempts[what](), note("tried", what=what, was_allowed=True)
-        except (evencast.EvencastError, OSError) as error:
+        except (evencast.Expired, evencast.Fenced):
+            note("tried", what=what, was_allowed=True)
+        except (evencast.Refused, evencast.Rejected) as error:
             note("tried", what=what, was_allowed=False, text=repr(error))
+        except (evencast.EvencastError, OSError):
+            pass

@@ -11,7 +11,6 @@ import traceback
 from pathlib import Path
 
 from rig import (
-    BINARY,
     Link,
     WebLink,
     from_json,
@@ -222,7 +221,7 @@ def any_member(r):
 
 
 def command(n, *words, **more):
-    words = [BINARY, *words, "--json", "--api", f"unix:{n}.sock"]
+    words = [OPTIONS["command"], *words, "--json", "--api", f"unix:{n}.sock"]
     return subprocess.Popen(words, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, **more)
 
 

@@ -57,10 +57,10 @@ def down(*some, how=signal.SIGKILL):
     fault("down", some), kill(*some, how=how), [nodes.pop(n) for n in some]
 
 
-def up(*some):
+def up(*some, **env):
     for n in some:
         lag = {"LAG_MS": OPTIONS["lag"]} if "lag" in OPTIONS and n <= 3 else {}
-        start(n, **host(n), **lag, EVENCAST_TEST_WIRES_AHEAD=str(wires_ahead["release"]))
+        start(n, **host(n), **lag, **env, EVENCAST_TEST_WIRES_AHEAD=str(wires_ahead["release"]))
     fault("up", some)
 
 

@@ -95,7 +95,7 @@ hand_out(*members)
 if most_s := float(OPTIONS["delay"]) / 1000:  # nodes lie on a line, and one datagram in fifty is overtaken
     places, jitter = [rng.choice((0, 0.01, 0.3, 0.5, 1)) * most_s for _ in range(256)], random.Random(1)
     delay_links(lambda a, b: abs(places[a] - places[b]) + (0.005 if jitter.random() < 0.02 else 0))
-up(*members)
+up(*members, EVENCAST_FOUND="1")  # the copies of the venue file have no permit
 need(ready(*members), "a cold start")
 log("options", OPTIONS), log("wall", time.time() - now())
 for n in members:

@@ -7,6 +7,7 @@ import time
 from pathlib import Path
 
 from rig import (
+    BINARY,
     CALLED_FROM,
 )
 
@@ -35,6 +36,7 @@ OPTIONS = {
     "archive": "0",
     "auction": "0",
     "threads": "0",
+    "command": BINARY,
 } | dict(it.split("=") for it in sys.argv[3:])
 OUT, N, RATE, rng = (
     Path(CALLED_FROM, sys.argv[2]),

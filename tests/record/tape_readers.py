@@ -144,7 +144,7 @@ def command_tape(note, r, n):
     """`evencast tape --json`, which is started again only if it ends."""
     number = 0
     while not is_over():
-        words = [BINARY, "tape", "--json", "--from", str(number), "--api", f"unix:{n}.sock"]
+        words = [OPTIONS["command"], "tape", "--json", "--from", str(number), "--api", f"unix:{n}.sock"]
         errors = open("tape-command.errors", "w+")  # noqa: SIM115
         run, rest = subprocess.Popen(words, stdout=subprocess.PIPE, stderr=errors), b""
         note("at", n)
