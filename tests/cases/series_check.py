@@ -50,12 +50,20 @@ class Check:
         holds or self.breaches[promise].append(evidence)
 
     def read_blocks(self):
-        blocks, last = {}, defaultdict(lambda: -1)
+        blocks, last, skipped = {}, defaultdict(lambda: -1), set()
         for it in self.rows("block", "skipped"):
             who, number = it["who"], it["number"]
             if it["kind"] == "block":
-                is_same = blocks.setdefault(number, it["block"]) == it["block"]
-                self.hold("OneTape", is_same and number == last[who] + 1, who, number)
+                block, first = it["block"], blocks.setdefault(number, it["block"])
+                # A node cannot tell the changes of the first block after a hole in its tape.
+                self.hold(
+                    "Changes", block["changes"] is not None or (who, number - 1) in skipped, who, number
+                )
+                for one, other in (first, block), (block, first):
+                    one["changes"] = other["changes"] if one["changes"] is None else one["changes"]
+                self.hold("OneTape", first == block and number == last[who] + 1, who, number)
+            else:
+                skipped.add((who, number))
             last[who] = number
         for end in self.rows("end"):
             [self.hold("Recovery", number >= end["number"], who, number) for who, number in last.items()]

@@ -285,5 +285,5 @@ def note_block(name, block):
     ]
     fields = {"hash": block.hash, "parent": block.parent, "orders": orders, "lapses": bool(block.lapsed)}
     fields |= {"end": block.end_ns, "roster": block.roster}
-    fields |= {"changes": [[it.member, it.kind, it.firm] for it in block.changes]}
+    fields |= {"changes": block.changes and [[it.member, it.kind, it.firm] for it in block.changes]}
     note("block", who=name, number=block.number, block=fields)

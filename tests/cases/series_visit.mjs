@@ -9,10 +9,11 @@ const plain = (it) => (it instanceof Uint8Array ? Buffer.from(it).toString("hex"
 const print = (it) => console.log(JSON.stringify(it, (_, it) => (typeof it === "bigint" ? `${it}` : plain(it))));
 const choice = (...some) => some[Math.floor(Math.random() * some.length)];
 
-/** A node may be down, or lack old blocks. Anything else is a failure. */
-function giveUp(error) {
-  const isRejected = error instanceof evencast.Rejected && !(error instanceof evencast.TooOld);
-  if (isRejected || error instanceof TypeError) throw error;
+/** A node may be down, or lack old blocks, which a writer calls a lapse. Anything else is a failure. */
+async function giveUp(error) {
+  const lacksBlocks = error instanceof evencast.TooOld || error.message.includes("has lapsed");
+  if ((error instanceof evencast.Rejected && !lacksBlocks) || error instanceof TypeError) throw error;
+  await new Promise((flushed) => process.stdout.write("", flushed));
   process.exit(0);
 }
 
