@@ -55,7 +55,9 @@ impl Sweep {
         let travelled = ((now - self.hand_at).div_duration_f64(self.period) * LAP as f64) as u64;
         self.hand =
             self.turns.front().map_or(self.hand, |next| next.0.min(self.hand.saturating_add(travelled)));
-        (self.hand_at, self.period) = (self.hand_at.max(now), period);
+        // Only a pause keeps the hand ahead of `now`.
+        let hand_at = if self.pays_for_haste || self.has_paused { self.hand_at.max(now) } else { now };
+        (self.hand_at, self.period) = (hand_at, period);
         self.plan();
     }
 
