@@ -31,6 +31,8 @@ The newer build has other changes too, so only the tape thread's figures are thi
 
 I expected the 100 daemons' threads to sleep about 50 times a second, as the lone member's does. They sleep 125 times, and I did not split that between clerks and members. What is left to try: a clerk's turn of 20 ms, a second check of the certificate that a node's own clerk has made, one wake-up for all of an entry's pieces, and two of the three copies of each record. What remains of the idle clerk is mostly its 2,300 datagrams a second to followers.
 
+The thread later overlapped its waits for memory (fdf48359), and took no more counts on a final entry's batches. With those and the rest of 30f50dcf it took 0.033 to 0.037 cores, in turn with 475c4788's 0.13 to 0.17, which meets a member's target. Neither step was timed alone.
+
 The batches at hand are a plain map that follows the log's tail, up to 64 MiB. A full map stops reading, and later goes on from the log's files, in order. The study's two halves dropped the oldest batches, which are just those that a late tape needs next. A wrong version in the map can spoil nothing, because the brief must lead to its certificate's hash.
 
 **Not built:** letting the tape point into the log. It would halve the bytes written, but after a power cut a final batch may be in no log, and the log keeps less than the tape.

@@ -121,5 +121,5 @@ All grow more slowly than the roster, so nothing needed mending. The daemon take
 
 The simulated rows come from runs under the attack above, at c7d8b1cb, and idle means the last 10 s of the start. The script's own venue is honest, and has been run only at 400 members: 744 hellos, 56 datagrams a second and 0.17 Mbit/s.
 
-**10,000 nodes have not been simulated,** so neither their memory nor their head start is known. At the 1,360 bytes a pair of 4,000 nodes they would take 136 GB. A smaller share of them would publish in one second, and fixed costs would weigh less, so my guess is 95 to 115 GB.
+**10,000 nodes had not been simulated then.** [A calm run](figures-of-0.5.0.md#ten-thousand-simulated-nodes) has since been made. At the 1,360 bytes a pair of 4,000 nodes they would take 136 GB. A smaller share of them would publish in one second, and fixed costs would weigh less, so my guess is 95 to 115 GB.
 Give such a run `--warm-up-limit 300`: a start that is cut short measures a venue in which few nodes take orders.
