@@ -33,4 +33,4 @@ A real daemon, as the busiest publisher among 10,000 played members, sent 8.8 Gb
 
 - `climb-even` had not ended after 200 s, and a climb leaves no row until it ends. Signing a script takes most of a step: the one step at 100,000 took 55 s. It may still have been running beside `clerks-16` and `clerks-31-at-5000`.
 - `clerks-31` gave no result within 65 s. A clerk takes 0.95 cores at that rate, which leaves none of 32 for the players.
-- Most simulations have one seed, since the machine was shared. The jobs `peak-*`, `routed-*`, `posts-*`, `open-*`, `auctions-*`, `gain-*`, `tape-*` and `surge-full-link` were not run, nor were `leader-hostile`, `leader-slow` and `leader-cut-off`.
+- The simulations have one or two seeds, since the machine was shared. The jobs `peak-*`, `routed-*`, `posts-*`, `open-*`, `auctions-*`, `gain-*`, `tape-*` and `surge-full-link` were not run, nor were `leader-hostile`, `leader-slow` and `leader-cut-off`.
