@@ -1,0 +1,9 @@
+# 174.1: The block after a hole has no changes and no firms (open, no test in CI)
+
+A model found it in [the last check](../final-check-of-0.5.0.md), on real daemons.
+
+A node that is away for longer than its peers keep blocks has a hole in its tape. `with_members`, in crates/api/src/tape.rs, works out a block's changes from the roster of the block before, so it leaves them out of the first block after the hole. The binary stream sends the changes and the firms in one frame (`Members::of` in crates/client/src/tape/members.rs), so that block's orders also come with no firm, but for writers' orders. Every other node gives that block with both.
+
+No field has a false value, and the block's hash and orders are right. But an engine that starts at exactly that block and node stops, as the example book does, or else counts those orders under no firm. A reader that comes from before the hole gets `too_old` first.
+
+`tests/cases/series.py --nodes 4 --mib 1`, with faults of disks and processes, showed it at three holes in seven minutes. The checker reports it as OneTape. The node could tell a reader that its tape begins one block later, or keep the earlier roster's number with the block.
