@@ -1,8 +1,8 @@
 # 160.2: Clerks waited for the batches of barred members, and the tape stopped for 12 s
 
-A run of 30f50dcf found it, with 1,000 daemons on 256 machines, 20,000 orders a second and the attack `host-only`. The code was the same at 475c4788. It is fixed.
+A simulation found it, in the search for the cause of a stall among 1,000 daemons at 30f50dcf. The code was the same at 475c4788. It is fixed, but **it does not explain that stall**, which came again with the fix. That is [160.3](160.3-the-tape-stops-when-many-are-barred.md), and it is open.
 
-**How it showed.** The attack began with the flow, and about 110 publishers equivocated and were barred. Nearly all orders were refused from second 6 to second 14, with the cause `tape`. A node refuses once its orders have waited for 5 s, so the tape stopped at about second 1, and went on about 12 s later. No promise was broken. The clerks had cores to spare, and six of them did twice the work of the others, as leaders do.
+**How it showed.** Six simulated members were barred while the leader was stopped for 1 s, and the tape fell 14 s behind.
 
 **Cause.** A clerk that lacks a batch for one block of a proposal also asks for all that it lacks for the later blocks, to save round trips. It then waits until it has them all. But the reports that were made before a chain was closed still name that chain's batches. No block needs those, every desk has dropped them, and none takes them again. So a leader that lacked any other batch waited until its view ended, and the next leader met the same reports. Only the reports that the clerks make afresh after 12 s ended it. Closing the chain of a member that has left takes the same path.
 
@@ -21,11 +21,11 @@ The table gives the tape's worst lag in the 15 s after six members are accused, 
 
 So it needs three things at once: a closure, a backlog of reports that were made before it, and batches that a leader finds missing only when it builds. It fetches those that were on time as the reports come. My first attempts withheld or delayed batches for at most 3 s, and the worst of 25 such runs lagged by only 1.6 s. No earlier simulation of the clerks alone had barred a member.
 
-The first guesses blamed forked batches, the rule that a batch is asked for only once, and proposals that outgrow their timeouts. The reproduction needs no fork, and the fix changes neither of the others.
+The reproduction looked so like the daemons' stall that I took it for the same fault, and dropped my other guesses: forked batches, the rule that a batch is asked for only once, and proposals that outgrow their timeouts. That was wrong, and none of them is ruled out for 160.3.
 
 ## Not explained
 
-The same run refused most orders again from second 67 to second 70, after a partition had healed at second 60. The cheats had been barred long before, so this fault is an unlikely cause.
+The first run of 1,000 daemons also refused most orders from second 67 to second 70, after a partition had healed at second 60. The cheats had been barred long before, so this fault is an unlikely cause.
 
 ## Test
 
