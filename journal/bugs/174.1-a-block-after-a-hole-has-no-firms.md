@@ -4,6 +4,8 @@ A model found it in [the last check](../final-check-of-0.5.0.md), on real daemon
 
 A node that is away for longer than its peers keep blocks has a hole in its tape. `with_members`, in crates/api/src/tape.rs, works out a block's changes from the roster of the block before, so it leaves them out of the first block after the hole. The binary stream sends the changes and the firms in one frame (`Members::of` in crates/client/src/tape/members.rs), so that block's orders also come with no firm, but for writers' orders. Every other node gives that block with both.
 
-No field has a false value, and the block's hash and orders are right. But an engine that starts at exactly that block and node stops, as the example book does, or else counts those orders under no firm. A reader that comes from before the hole gets `too_old` first.
+No field has a false value, and the block's hash and orders are right. But an engine that starts at exactly that block and node stops, as the example book does, or else counts those orders under no firm.
 
-`tests/cases/series.py --nodes 4 --mib 1`, with faults of disks and processes, showed it at three holes in seven minutes. The checker reports it as OneTape. The node could tell a reader that its tape begins one block later, or keep the earlier roster's number with the block.
+**A reader can meet such a block with no `too_old`.** Once, among 15 nodes with logs of 2 MiB, a reader had block 448 when every node lost its power. Its node restarted twice, and then gave it block 449 with no changes, though that block revoked a key. So the node could not read block 448 then. Whether it had lost that block and not yet fetched it again, or had retired it, was not traced.
+
+`tests/cases/series.py --nodes 4 --mib 1`, with faults of disks and processes, showed it at three holes in seven minutes. The checker reports it as OneTape, and as Changes if no `too_old` came first. The node could tell a reader that its tape begins one block later, or keep the earlier roster's number with the block.
