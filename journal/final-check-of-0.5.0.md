@@ -1,6 +1,6 @@
 # The last check of 0.5.0
 
-A model that wrote none of the product listed what the brief and the manual promise, recorded real clients while real daemons failed, and held the records against that list. **No record shows a lost order or a wrong answer.** One sentence of the manual was incomplete, and is mended.
+A model that wrote none of the product listed what the brief and the manual promise, recorded real clients while real daemons failed, and held the records against that list. **No record shows a lost order or a false answer. One promise is broken:** a block can come without its changes of members and its orders' firms ([174.1](bugs/174.1-a-block-after-a-hole-has-no-firms.md)). That is open, so a series in which a node's tape has a hole usually fails.
 
 The daemons were release builds on loopback. They shared ten cores with other tests, which at times left three venues 1.4 cores between them. So these runs say nothing of speed.
 
@@ -38,7 +38,7 @@ The daemons were release builds on loopback. They shared ten cores with other te
 
 | Run | Seeds | Faults drawn for | Faults and changes | Confirmed | Shown to subscribers | Broken |
 |---|---|---|---:|---:|---:|---|
-| `series.py --nodes 6` | 11 | 30 min | 650 | 125,049 | 1,697,237 | Only [the recorder](#what-failed) |
+| `series.py --nodes 6` | 11 | 30 min | 650 | 125,049 | 1,697,237 | Only [the recorder](#what-failed-at-30f50dcf) |
 | `series.py --nodes 15 --clerks 13` | 21 to 24 | 4 times 5 min | 330 | 122,474 | 2,056,265 | Nothing |
 | `series.py --nodes 4 --mib 1`, with faults of disks and processes | 41 | 7 min | 237 | 47,280 | 607,584 | Only the recorder |
 | `load.py nodes=5 rate=3000 threads=4 mib=8` | 31 | 5 min | 38 | 326,767 | 3,229,887 | Nothing |
@@ -53,18 +53,42 @@ Seven nodes upgraded from 475c4788 under load, and one went back on the way. The
 
 The checkers caught every planted breach: 32 for the series, of which ten are new, and 30, 37 and 19 for the three checkers of `load.py`.
 
-## What failed
+## The records at 97ce2ac8
 
-- **A block came without its changes.** A node was away for 41 s, while its peers' tapes of 512 KiB wrapped, so its own tape had a hole. It works out a block's changes from the roster of the block before, so it rightly left them out of the first block after the hole. The manual said that only an earlier release does so, and the recorder believed it. Four readers of the tape died of that in the long series and two in the short one, which the checker reported as NoCrash and Recovery. Other readers had every block, so all else was judged. The manual now says it, and the checker allows it in that one block and nowhere else. The example book still stops with an error if it starts at exactly that block and node.
+Three fixes landed after 30f50dcf, so the check was repeated. There was time for only 25 minutes of the long series. Its auctions and stalls also left it fewer orders.
+
+| Run | Seeds | Faults drawn for | Faults and changes | Confirmed | Shown to subscribers | Broken |
+|---|---|---|---:|---:|---:|---|
+| `series.py --nodes 6` | 51 | 25 min | 433 | 55,103 | 783,562 | 174.1, in 3 blocks |
+| `series.py --nodes 15 --clerks 13` | 61, 62 | Twice 5 min | 230 | 86,101 | 1,277,524 | 174.1, in 2 blocks |
+| `series.py --nodes 4 --mib 1`, as above | 41 | 7 min | 242 | 52,781 | 656,549 | 174.1, in 3 blocks |
+| `load.py nodes=5 rate=3000 threads=4 mib=8` | 71 | 5 min | 68 | 543,803 | 4,576,626 | The archive's reader |
+| `load.py writers=1`, with changes of firm | 72 | 150 s | 35 | 15,738 | 74,433 | Nothing |
+| `load.py nodes=13 rate=1000 delay=100` | 73 | 200 s | 52 | 125,955 | 2,929,552 | Nothing |
+| `load.py`, with the library and commands of 475c4788 | 74 | 100 s | 40 | 78,765 | 1,388,713 | Nothing |
+
+The upgrade from 475c4788 confirmed 175,950 orders, with no pause over 0.1 s.
+
+In each of those eight blocks, the readers' copies differ only in the missing changes and firms. The checker was not loosened for the firms.
+
+The archive's reader failed Readers and ToTheEnd. The disks of both of the archive's sources were unreadable for 3 s, while their tapes of 2 MiB wrapped. So the archive lacks six blocks and says so, as [its page](../docs/archive.md) describes, and the recorder's reader waited there. Other readers had those blocks. That check is unchanged too.
+
+No record bars a member, so none tests the fix of 160.2. Later commits were not recorded.
+
+## What failed at 30f50dcf
+
+- **A block came without its changes.** A node was away for 41 s, while its peers' tapes of 512 KiB wrapped, so its own tape had a hole. It works out a block's changes from the roster of the block before, so it left them out of the first block after the hole. The manual said that only an earlier release does so, and the recorder believed it. Four readers of the tape died of that in the long series and two in the short one, which the checker reported as NoCrash and Recovery. Other readers had every block, so all else was judged. The manual now says it, and the checker allows it in that one block and nowhere else. That was too kind to the product: once the readers lived, they showed that the firms are missing too, which is 174.1.
 - **A writer that is opening fails with "the lease has lapsed"** if its node has already retired the blocks that it must read. That came once, in JavaScript, with a tape of 256 KiB. Python's code does the same. The words mislead, and the opening may have fenced the last writer, but no order is affected. The recorder now opens again, as its Python writer always did.
 - **The recorder cut a JavaScript reader's last line short** when that exited. It now flushes first.
 - **The checker first expected an order to have the firm from before its block's changes.** The product is right: a block's roster is in force from that block on.
 
 ## Recovery
 
-Five times a series did not recover within 20 s, and every one did so later with no restart of the tape. One was the known stall of a clerk with a new disk while another of four is down (7.2). In the other four, all clerks were voting, and the tape was up to 13 s behind. Those came in the minutes when the cores had up to 14 runnable threads each, and the recorder itself was up to 110 s behind. The slowest took 211 s, among 15 clerks. No later run had one, so starvation is the likely cause, but it was not proved.
+At 30f50dcf, five times a series did not recover within 20 s, and every one did so later with no restart of the tape. One was the known stall of a clerk with a new disk while another of four is down (7.2). In the other four, all clerks were voting, and the tape was up to 13 s behind. Those came in the minutes when the cores had up to 14 runnable threads each, and the recorder itself was up to 110 s behind. The slowest took 211 s, among 15 clerks. No later run had one, so starvation is the likely cause, but it was not proved.
 
-Two earlier records at 475c4788 had each stalled once, with `load.py seed=90102` and `seed=90103`. Both were played again with the same options at 2b8cee2e, with 53 and 107 faults, and neither stalled. A seed does not replay exactly, so they remain untraced.
+At 97ce2ac8 that happened four times, each while a clerk was down. Twice another clerk had a new disk (7.2), and twice another of four had its key revoked (68.1). The tape went on once the absent node was started.
+
+Two earlier records at 475c4788 had each stalled once, with `load.py seed=90102` and `seed=90103`. Both were played again with the same options at 2b8cee2e, with 53 and 107 faults, and neither stalled. A seed does not replay exactly, so they remain untraced. The second had said that it needed 3 of its 3 clerks, after a revocation among four. So did both cases of 68.1 above, which makes that its likely cause.
 
 ## Changes to existing tests since 2479c4be
 
