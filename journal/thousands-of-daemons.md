@@ -126,3 +126,7 @@ The daemons took about 0.74 cores each, where the target for a member is 0.5.
 - **From 36 to 66 s, a steady 6 to 9% were refused.** The nodes' counters name a full uplink or full sending threads at three to six nodes, and a lagging tape at about twenty. But most refusals there are of orders that stood behind a refused one, and those keep no cause. The 28 busiest publishers lost 34% over the run, and the rest 27%. Twenty-one machines had over a quarter of their time stolen.
 
 I had expected the machines to be full. They were 30% idle while 928 threads waited for a core, so the load is uneven between machines and comes in bursts within each.
+
+## Four thousand, and the full rate again
+
+**The questions.** The long stall was [traced and fixed](bugs/160.2-clerks-wait-for-a-barred-members-batches.md), but only the simulator has shown that. Is it gone from the same real venue? And do 4,000 real daemons start within two minutes, and take 2,000 orders/s through both faults? Both need 256 machines, so one cluster runs them in turn.
