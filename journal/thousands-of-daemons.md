@@ -122,11 +122,61 @@ The daemons took about 0.74 cores each, where the target for a member is 0.5.
 
 **The refusals are of two kinds.**
 
-- **The tape stalled, and every node refused,** from about 5 to 17 s and from 67 to 71 s. Those seconds hold 72% of the refusals. The clerks' machines were not short of cores then: their core threads fell to a third of their usual work, and most clerk threads took 0.13 cores. So this is waiting, and is a fault of coordination (160.2).
+- **The tape stalled, and every node refused,** from about 5 to 17 s and from 67 to 71 s. Those seconds hold 72% of the refusals. The clerks' machines were not short of cores then: their core threads fell to a third of their usual work, and most clerk threads took 0.13 cores. So this is waiting, and is a fault of coordination (160.3).
 - **From 36 to 66 s, a steady 6 to 9% were refused.** The nodes' counters name a full uplink or full sending threads at three to six nodes, and a lagging tape at about twenty. But most refusals there are of orders that stood behind a refused one, and those keep no cause. The 28 busiest publishers lost 34% over the run, and the rest 27%. Twenty-one machines had over a quarter of their time stolen.
 
 I had expected the machines to be full. They were 30% idle while 928 threads waited for a core, so the load is uneven between machines and comes in bursts within each.
 
 ## Four thousand, and the full rate again
 
-**The questions.** The long stall was [traced and fixed](bugs/160.2-clerks-wait-for-a-barred-members-batches.md), but only the simulator has shown that. Is it gone from the same real venue? And do 4,000 real daemons start within two minutes, and take 2,000 orders/s through both faults? Both need 256 machines, so one cluster runs them in turn.
+**The questions.** A stall of that length was [reproduced and fixed](bugs/160.2-clerks-wait-for-a-barred-members-batches.md), but only in the simulator. Is it gone from the same real venue? And do 4,000 real daemons start within two minutes, and take 2,000 orders/s through both faults? Both need 256 machines, so one cluster runs them in turn.
+
+Both ran b400dab3 with thin link-time optimisation, and together cost 538 core-hours. The hosts stole 10 to 11% of the time.
+
+**The stall is not gone, so I had taken a matching symptom for the cause.** Every node again refused from about 5 to 17 s, and the first 20 s hold 81% of the refusals. The rest of the run was better, but nothing in the fix explains that, and the hosts were kinder: 14 machines had over a quarter stolen, against 21.
+
+| Among the others | 1,000 at 20,000 orders/s, before | The same, with the fix | 4,000 at 2,000 orders/s | Target |
+|---|---|---|---|---|
+| Promises broken; copies missing; versions of the last block | 0; 0; 1 | 0; 0; 1 | 0; 0; 1 | The same |
+| Orders on the tape, of all nodes | 1,023,092 | 1,134,987 | 111,182 | |
+| Refused | 27.6% | **19.2%** | **16.5%** | 0.1% |
+| Refused in each 2 s from 30 s on | 6 to 96% | 1 to 13% | 2 to 9% | |
+| Timely: before the faults; in the last 15 s | 41%; 58% | 47%; 83% | 54%; 88% | 99.9% |
+| Confirmation, s | 1.4 / 22 | 1.1 / 15 | 1.2 / 12 | 1.5 at p99 |
+| Head start before the faults, ms | 395 / 56,000 | 259 / 7,600 | 51 / 2,800 | 1 / 5 |
+| Its median, less the lab's lateness, ms | 30 | 30 | 7.1 | |
+| The lab's lateness, ms | 0.13 / 141 | 0.12 / 84 | 0.14 / 118 | |
+| Cores: daemons; the lab | 707; 232 | 739; 243 | 946; 250 | |
+
+Over the whole runs, the floor that the attack's queues set was 6.4 / 36 ms in the first and the third. The simulator was not run on these seats.
+
+### Where the time of 4,000 daemons goes
+
+**All 3,400 honest daemons took orders within 83 s of a cold start,** which meets the target of two minutes. But 47 never said `fair`, and the lab counted one of them as not ready when it began at 130 s. The lost machine took 15.7 s to return, so there was no time left to judge its recovery before the cut.
+
+| Phase | The limit | Half | 90% | The last | Why the last were last |
+|---|---|---|---|---|---|
+| The daemon answers | | 1.1 s | 1.6 s | 3.9 s | Not traced |
+| It has heard 97% of its peers | 2 s: 64,000 key exchanges of 0.2 ms on a machine's 8 cores, and three trips | 21.8 s | 24.3 s | 43.8 s | All five were on the busiest machine, with 48% stolen |
+| It takes orders | 27 s, if 4,000 senders each take one sample from a router's 150 probes a second | 51.0 s | 51.6 s | 82.3 s | Two daemons of one machine still lacked a few distances. The third last took 53.9 s |
+| It says `fair` | The same | 55.2 s | 57.4 s | Never | The five that the report names found a queue in their uplink |
+| It has the last block | | 0.00 s | 0.01 s | 0.10 s | |
+
+| One order, among the others, before the faults | The limit | Typical | The slowest 1% |
+|---|---|---|---|
+| Added delay | 5 ms | 13 ms | 4.4 s |
+| Hand-over | 0.1 ms | 0.35 ms | 560 ms |
+| Confirmation, over the whole run | About 0.6 s | 1.2 s | 12 s |
+
+| All 2,048 cores, by `/proc/stat` | Computing in programs | In the kernel | Stolen | Idle | Threads that waited for a core | For a disk |
+|---|---|---|---|---|---|---|
+| The first 80 s of the start | 18% | 19% | 11% | 52% | 2,329, until 90% took orders | 3.5 |
+| The flow, from about 20 to 50 s | 27% | 30% | 10% | 32% | 2,567, over the whole flow | 0.1 |
+
+In the flow the core threads took 456 cores, the lab 250, the tunnels over 170, the helpers 110, the tape's threads 92 and sending 46. The limit for the daemons is 120 to 250 cores, counted as above, and they took 946. A core thread woke about 1,240 times a second, for 89 us each. The median machine sent 85 Mbit/s to the others.
+
+## What stands in the way
+
+1. **The tape stops for 12 s when the attack begins** ([160.3](bugs/160.3-the-tape-stops-when-many-are-barred.md)). The first 20 s of the last two runs hold 68 and 81% of their refusals, and the mend needs no more hardware. The clerks log nothing about a view that fails, so these runs could not say what they waited for. The next run should record that first.
+2. **A member wakes for nearly every batch.** Those wake-ups cost 89 us where the limit is 22 to 47, and [fewer datagrams saved no cores](fewer-datagrams.md).
+3. **These machines cannot show a head start of 5 ms.** The lab was itself 84 to 141 ms late at p99, and 14 to 21 machines of 256 lost over a quarter of their time. The measure follows the slowest 1% of readers, so it reports those machines. It needs hosts that steal nothing.
