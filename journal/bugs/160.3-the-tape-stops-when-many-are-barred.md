@@ -1,6 +1,6 @@
-# 160.3: The tape stops for about 12 s when many members are barred at once
+# 160.3: The tape stops for about 12 s when many members are barred at once (open, no test in CI)
 
-It is open. Its cause is not known, and no test reproduces it.
+Its cause is not known, and no test reproduces it.
 
 ## Evidence
 
