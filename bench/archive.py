@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Archives a lab venue's tape, and times each client's replay of it. It needs the package `websockets`.
 
-cargo build --release --workspace --bin evencast --example replay
-bench/archive.py target/release/evencast --rate 20000 --seconds 60
+cargo build --profile dist --workspace --bin evencast --example replay
+bench/archive.py target/dist/evencast --rate 20000 --seconds 60
 """
 
 import argparse

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Times a market maker's failover on real daemons in the lab, and checks its orders on the tape.
 
-bench/failover.py target/release/evencast --one-city
-bench/failover.py target/release/evencast --nodes 7 --python
+bench/failover.py target/dist/evencast --one-city
+bench/failover.py target/dist/evencast --nodes 7 --python
 """
 
 import argparse

@@ -73,7 +73,7 @@ def behind_median_us(
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--evencast", default="target/release/evencast")
+    parser.add_argument("--evencast", default="target/dist/evencast")
     parser.add_argument(
         "--venue",
         default="--nodes 60 --attack slow-replies+phantom-hops",

@@ -10,7 +10,7 @@
 
 Real daemons need an idle machine of 32 cores. Build each checkout first:
 
-    cargo build --release --locked --workspace --bin evencast --example timing
+    cargo build --profile dist --locked --workspace --bin evencast --example timing
     cargo build --release --locked --manifest-path bench/gossipsub/Cargo.toml
 """
 
@@ -65,7 +65,7 @@ class Run:
     def execute(self) -> Outcome:
         shutil.rmtree(self.out, ignore_errors=True)
         self.out.mkdir(parents=True)
-        path = f"{self.checkout}/target/release:{os.environ['PATH']}:/usr/sbin"
+        path = f"{self.checkout}/target/dist:{os.environ['PATH']}:/usr/sbin"
         given = {"PATH": path, "out": str(self.out), "seed": str(self.seed)}
         given |= {"rig": str(ROOT), "wire": self.wire}
         began, stolen = time.monotonic(), stolen_core_s()

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Plays each form of an attack alone, by the whole coalition, from before the start and from after it.
 
-    bench/forms.py target/release/evencast results --jobs 8 -- --nodes 1000 --rate 2000 --threads 4
+    bench/forms.py target/dist/evencast results --jobs 8 -- --nodes 1000 --rate 2000 --threads 4
 
 A bundle such as `host-only` deals its forms out, so each has few players, and a lie that needs many goes unseen.
 Every run is `evencast sim run` of a listed venue, with the options after `--`. Measuring begins once the venue has

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Shows how a node's memory, handshakes and idle traffic grow with the roster.
 
-    bench/growth.py target/release/evencast results
+    bench/growth.py target/dist/evencast results
 
 Memory is a real daemon's, under the same flow at every size. Its distances are given, so it has no tracker. Hellos and
 idle traffic come from a simulated start of a listed venue, which at 10,000 members needs about 100 GB. A result that is

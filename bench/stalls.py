@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Says where the time of the slowest hand-overs in `evencast bench node` went. It needs root and perf.
 
-    bench/stalls.py target/release/evencast --role busiest
+    bench/stalls.py target/dist/evencast --role busiest
 
 Each order that took longer than 500 us has its wait split by what the core thread was doing meanwhile.
 """

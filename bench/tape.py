@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """Times the tape on real daemons, and says what it costs each node.
 
-bench/tape.py target/release/evencast --nodes 4 --one-city --rate 20000
-bench/tape.py target/release/evencast --nodes 7 --rate 200 --kill --seconds 70
-unshare --map-root-user --net bench/tape.py target/release/evencast --nodes 31 --loopback --rate 20000
+bench/tape.py target/dist/evencast --nodes 4 --one-city --rate 20000
+bench/tape.py target/dist/evencast --nodes 7 --rate 200 --kill --seconds 70
+unshare --map-root-user --net bench/tape.py target/dist/evencast --nodes 31 --loopback --rate 20000
 """
 
 import argparse

@@ -251,7 +251,7 @@ def main() -> None:
         "run", choices=RUNS, help="1,000 daemons at 20,000 orders/s, or 4,000 at 2,000"
     )
     parser.add_argument("step", choices=steps)
-    parser.add_argument("--program", default="target/release/evencast")
+    parser.add_argument("--program", default="target/dist/evencast")
     parser.add_argument("--count", type=int, default=200, help="machines")
     parser.add_argument("--machines", help="HOST:PORT,...")
     parser.add_argument("--place", type=int)

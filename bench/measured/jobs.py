@@ -110,8 +110,8 @@ ATTACKS = Table(
 
 # One rig times every build.
 BENCH = (
-    'timeout 300 "$rig/target/release/evencast" bench {} --seed $seed --out $out '
-    '--program "$PWD/target/release/evencast" ${{wire:+--wire $wire}}'
+    'timeout 300 "$rig/target/dist/evencast" bench {} --seed $seed --out $out '
+    '--program "$PWD/target/dist/evencast" ${{wire:+--wire $wire}}'
 )
 MEMBER = f"{BENCH.format('node')} --clerks 31 --seconds 4"
 
@@ -260,7 +260,7 @@ VENUE = Table(
 )
 
 INTERFACES = (
-    'PYTHONPATH=clients/python/src EVENCAST_BIN="$PWD/target/release/evencast" '
+    'PYTHONPATH=clients/python/src EVENCAST_BIN="$PWD/target/dist/evencast" '
     'python3 "$rig/clients/python/tools/interfaces.py" --seconds 1.5 --limit 60'
 )
 # Two hundred clients each read every order back, so they are given fewer.
@@ -285,7 +285,7 @@ CLIENTS = Table(
     each_size,
 )
 
-CONFIRMING = "PYTHONPATH=clients/python/src timeout 150 bench/tape.py target/release/evencast --seed $seed"
+CONFIRMING = "PYTHONPATH=clients/python/src timeout 150 bench/tape.py target/dist/evencast --seed $seed"
 
 TAPE = Table(
     "tape",

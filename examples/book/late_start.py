@@ -1,7 +1,7 @@
 """Times a new book's start on an old, busy archive. The archive is real, and its blocks are made up.
 
-cargo build --release --workspace --bin evencast --example old_tape
-python examples/book/late_start.py target/release/evencast --minutes 60
+cargo build --profile dist --workspace --bin evencast --example old_tape
+python examples/book/late_start.py target/dist/evencast --minutes 60
 """
 
 import argparse

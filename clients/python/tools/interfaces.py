@@ -13,7 +13,7 @@ their node notes its longest wait for an order to be accepted.
 The tape must hold each confirmed order once, in its client's own order, and every reader must get the bytes
 that the tape holds. It prints a line of JSON for each case, and a table last.
 
-Build first: cargo build --release --workspace --bin evencast --example timing
+Build first: cargo build --profile dist --workspace --bin evencast --example timing
 EVENCAST_BIN names another build of the nodes and commands, and PYTHONPATH chooses the Python library.
 """
 

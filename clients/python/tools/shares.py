@@ -1,6 +1,6 @@
 """Overloads a real venue, and counts on the tape what each firm and each token got through.
 
-    python clients/python/tools/shares.py target/release/evencast
+    python clients/python/tools/shares.py target/dist/evencast
 
 Three nodes of one firm flood, and so does one node of another. A maker quotes through a node of its own,
 and through the second flooder's with another token. The other members only receive. They share one core, so

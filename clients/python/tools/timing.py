@@ -3,7 +3,7 @@
 One client publishes at one node, and the subscribers read at another through the same interface. A bare
 forwarder from UDP to the same kind of socket is timed as the limit. It prints a line of JSON for each case.
 
-Build first: cargo build --release -p evencast -p evencast-api --bin evencast --example timing
+Build first: cargo build --profile dist -p evencast -p evencast-api --bin evencast --example timing
 """
 
 import argparse

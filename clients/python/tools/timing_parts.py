@@ -19,9 +19,9 @@ from venue import ROOT
 
 import evencast
 
-RELEASE = ROOT / "target/release"
-RUST_PARTS = Path(os.environ.get("EVENCAST_TIMING", RELEASE / "examples/timing"))
-BINARY = Path(os.environ.get("EVENCAST_BIN", RELEASE / "evencast"))
+DIST = ROOT / "target/dist"
+RUST_PARTS = Path(os.environ.get("EVENCAST_TIMING", DIST / "examples/timing"))
+BINARY = Path(os.environ.get("EVENCAST_BIN", DIST / "evencast"))
 END = "end"
 
 Orders = list[tuple[float, bytes]]

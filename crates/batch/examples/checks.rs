@@ -1,4 +1,4 @@
-//! Times a signature's check among 4,000 keys: `cargo run --release -p evencast-batch --example checks`.
+//! Times a signature's check among 4,000 keys: `cargo run --profile dist -p evencast-batch --example checks`.
 
 use std::time::Instant;
 

@@ -1,6 +1,6 @@
 //! The smallest engine: it goes on from a snapshot, which is a block's number, and counts each publisher's orders.
 //!
-//!     cargo run --release -p evencast-client --example replay 127.0.0.1:7421 FIRST_BLOCK LAST_BLOCK
+//!     cargo run --profile dist -p evencast-client --example replay 127.0.0.1:7421 FIRST_BLOCK LAST_BLOCK
 
 use std::collections::BTreeMap;
 

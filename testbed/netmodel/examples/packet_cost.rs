@@ -1,4 +1,4 @@
-//! Times the model itself: `cargo run --release -p evencast-netmodel --example packet_cost`.
+//! Times the model itself: `cargo run --profile dist -p evencast-netmodel --example packet_cost`.
 
 use std::hint::black_box;
 use std::time::Instant;
