@@ -22,9 +22,11 @@ def judge(record):
         checked[promise] += 1
         holds or broken[promise].append(what)
 
+    def rows_of(name, kind):
+        return [it[2:] for it in record[name] if it[1] == kind]
+
     def rows(prefix, kind):
-        files = [lines for name, lines in record.items() if name.startswith(prefix)]
-        return [it[2:] for lines in files for it in lines if it[1] == kind]
+        return [it for name in record if name.startswith(prefix) for it in rows_of(name, kind)]
 
     blocks = {}
     for number, *said in rows("tape", "writers"):
@@ -68,8 +70,8 @@ def judge(record):
         holds = outcome == "OutcomeUnknown" or (text in counted) == (outcome == "confirmed")
         check("Turns", holds, text, outcome)
     for name in [it for it in record if it.startswith("watcher")]:
-        firsts, has_gap = collections.Counter(), rows(name, "gap")
-        for text, node, sequence, firm, is_repeat, arrival in rows(name, "shown"):
+        firsts, has_gap = collections.Counter(), rows_of(name, "gap")
+        for text, node, sequence, firm, is_repeat, arrival in rows_of(name, "shown"):
             check("Firm", firms.get((text, node, sequence), firm) == firm, name, text, node, firm)
             firsts[text] += not is_repeat
             tally["shown again" if is_repeat else f"shown {arrival}"] += 1

@@ -86,6 +86,14 @@ PLANTS = [
         "an order is never shown",
         {"watcher-1": [it for it in clean["watcher-1"] if ORDER.text not in it]},
     ),
+    (
+        "Once",
+        "an order is never shown, and a watcher with a longer name has a gap",
+        {
+            "watcher-1": [it for it in clean["watcher-1"] if ORDER.text not in it],
+            "watcher-10": [[1e9, "gap"]],
+        },
+    ),
     ("GoesOn", "a node gets no new blocks", add("faults", "goes-on", "kill", 1, None)),
     ("GoesOn", "a node ends by itself", add("faults", "died", 1, 1)),
 ]
