@@ -349,11 +349,10 @@ fn goes_on_from_its_tape(release: &str, cursors: &[&str]) {
     for cursor in
         cursors.iter().chain(&["cursor.json", "python-cursor.json", "python-brief.json", "bare.json"])
     {
-        assert_same(
-            &venue.ok(&format!("{replay} --cursor {cursor} --after nothing-handled")),
-            &resumed,
-            cursor,
-        );
+        // Since 0.5.0 the command's own cursor goes with the lines that were handled.
+        let goes_with_lines = (release, *cursor) == ("0.5.0", "cursor.json");
+        let handled = if goes_with_lines { "appended.jsonl" } else { "nothing-handled" };
+        assert_same(&venue.ok(&format!("{replay} --cursor {cursor} --after {handled}")), &resumed, cursor);
     }
     let written = orders(&read(&venue, "output.jsonl"));
     venue.ok(&format!("{replay} --cursor output-cursor.json --output output.jsonl"));
@@ -418,4 +417,39 @@ fn a_venue_of_the_fourth_release_goes_on_from_its_files() {
 #[test]
 fn a_venue_of_475c4788_goes_on_from_its_files() {
     goes_on_from_its_tape("475c4788", &["rust-cursor.json", "rust-brief.json"]);
+}
+
+#[test]
+fn a_venue_of_the_fifth_release_goes_on_from_its_files() {
+    goes_on_from_its_tape("0.5.0", &[]);
+}
+
+#[test]
+fn the_snapshot_statement_and_senders_of_the_fifth_release_still_count() {
+    const NAMES: [&str; 3] = ["fra", "nyc", "lon"];
+    let mut venue = left_by("0.5.0/signed");
+    venue.shell("tar --extract --no-same-owner --file data.tar.xz && chmod 600 *.token *.credential");
+    let read = |venue: &Venue, file: &str| fs::read_to_string(venue.path(file)).unwrap();
+
+    venue.start_with("archive", venue.command("archive --config archive.toml"));
+    wait_until(|| !venue.status("archive").is_null());
+    let restored = venue.ok("snapshot restore book restored.state --api unix:archive.sock");
+    assert_eq!(restored, read(&venue, "restored.txt").trim_end());
+    assert_eq!(read(&venue, "restored.state"), read(&venue, "book.state"));
+
+    // Either is said only of a statement whose signature holds, by a key that the roster trusts.
+    let said = venue.fails("venue requests sites.statement --no-probes --out renewal.toml");
+    assert!(said.contains("nothing new; a statement counts") || said.contains("180 days old"), "{said}");
+
+    let tokens = venue.ok("token list --config tokens.toml");
+    assert!(tokens.ends_with("hedger publish writers=hedge-* rate=100 connections=4"), "{tokens}");
+    NAMES.iter().for_each(|name| venue.start(name));
+    venue.start_with("ams", venue.command("node --config tokens.toml"));
+    let with = |token: &str| format!("--api unix:ams.sock --credential-file {token}");
+    wait_until(|| venue.run(&format!("status {}", with("tokens.credential"))).status.success());
+    let retry = |token: &str| format!("publish {} --retry 5e --json --timeout 60 by-token", with(token));
+    let parse = |text: &str| serde_json::from_str::<Value>(text).unwrap();
+    let (now, then) = (parse(&venue.ok(&retry("desk.token"))), parse(&read(&venue, "by-token.json")));
+    assert!(holds(&now, &then), "{now}");
+    assert_eq!(venue.run(&retry("hedger.token")).status.code(), Some(3), "another token's retry is unknown");
 }

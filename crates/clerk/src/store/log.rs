@@ -250,8 +250,17 @@ mod tests {
 
     #[test]
     fn the_files_that_clerks_of_475c4788_left_open_whole_and_are_rewritten_without_loss() {
-        let left =
-            concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/fixtures/release-475c4788/signed/data.tar.xz");
+        open_and_rewrite_the_files_of("475c4788");
+    }
+
+    #[test]
+    fn the_files_that_clerks_of_the_fifth_release_left_open_whole_and_are_rewritten_without_loss() {
+        open_and_rewrite_the_files_of("0.5.0");
+    }
+
+    fn open_and_rewrite_the_files_of(release: &str) {
+        let root = env!("CARGO_MANIFEST_DIR");
+        let left = format!("{root}/../../tests/fixtures/release-{release}/signed/data.tar.xz");
         let directory = tempfile::tempdir().unwrap();
         let mut tar = std::process::Command::new("tar");
         assert!(tar.arg("-xf").arg(left).arg("-C").arg(directory.path()).status().unwrap().success());
