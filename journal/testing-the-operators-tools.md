@@ -1,6 +1,6 @@
 # Testing the operator's tools
 
-A model used the operator's and the signers' tools of release 0.5.0 as the manual says, on real daemons. It found bugs 188.1 to 188.7, whose scripts are in [tests/open_bugs/operator_finds](../tests/open_bugs/operator_finds). It also recorded [that release's files](../tests/fixtures/release-0.5.0/README.md) as fixtures.
+A model used the operator's and the signers' tools of release 0.5.0 as the manual says, on real daemons. It found bugs 188.1 to 188.8, whose scripts are in [tests/open_bugs/operator_finds](../tests/open_bugs/operator_finds). It also recorded [that release's files](../tests/fixtures/release-0.5.0/README.md) as fixtures.
 
 ## What held
 
@@ -15,17 +15,20 @@ Each row is one run, unless it says otherwise.
 | An archive's lowest files were removed, while a second archive still had them. | They stayed dropped, and the archive was healthy. |
 | A venue of one lost its disk, and began a new tape. | Its archive kept the old tape, took nothing of the new, and said that it was behind. |
 | `usage` was read through a change of firm, a share and a removal. | Its rates were within 1% once settled. A firm whose first member has been removed has no name in it. |
-| An exported roster, a proposal, a provider's sites and two configs were saved in the ways that people save files. | Those that were checked by eye were read rightly, or refused with a cause. |
+| An exported roster, a proposal, a provider's sites and two configs were saved in the ways that people save files. | None was misread in silence. |
+| The project's random series ran for 120 s among 14 nodes with 13 clerks and logs of 2 MiB, with nine power cuts, ten blackouts and slow disks. | No promise broke among 9,036 confirmed orders. |
+| Two rosters of one number named different firms, and the manual's steps kept the one that the tape had named. | Every node and archive then gave the same blocks. The nodes that were not restarted kept their alarm. |
 
 ## Leads
 
-These come from reading alone.
+In one run, the same steps kept the other of the two rosters, which had the same clerks. Nothing objected, and final blocks then came with other changes of firm under the same hashes. An archive with the losing roster was healthy, and raised no alarm. That needs signers who sign twice, which the promises leave out, but the manual should say that a roster which a block names must stand.
+
+The rest come from reading alone.
 
 - The archive's unit keeps its data directory at the mode 0700, so an engine of another user cannot reach `snapshots`, as the manual asks.
 - The units' reload runs `validate` first. So a bad certificate or venue file keeps a removed token working, though the daemon takes care to prevent that. The reload does fail.
 - A node writes its venue file once for each roster, so a file that a restore puts back stays old.
 - Only `review` checks a restart of the tape against a node. `submit` does not, and nor does an only signer's `venue restart-tape`.
-- `restore` counts the attestations of keys that have since been revoked, and goes by the named clerks even before they are in office. New clerks that have no engines yet may thus find no snapshot to start from.
 - An admission that shares its proposal with a change of key or of firm needs no approvals, which is a case of 165.1.
 
-The package was not built, and systemd did not run. No posts ran, no review probed real routers, and the steps that mend two rosters of one number were not tried.
+The package was not built, and systemd did not run. No posts ran, and no review probed real routers.
