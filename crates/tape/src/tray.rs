@@ -41,6 +41,11 @@ impl Series {
         self.reports.range(slot..).map(|it| it.1)
     }
 
+    /// Whether it has a report on the same slot with the same signature.
+    pub fn has_signed(&self, report: &Report) -> bool {
+        self.reports.get(&report.sighting.slot).is_some_and(|it| it.signature == report.signature)
+    }
+
     /// The last late rows that it has named in the heartbeat before `slot`.
     pub fn late_before(&self, slot: Slot) -> &[Row] {
         let earlier = self.reports.range(slot.saturating_sub(HEARTBEAT)..slot).rev();
@@ -123,18 +128,18 @@ impl Tray {
         votes.filter(|&it| it < bench.third()).max().map(|it| bench.third() - it)
     }
 
-    /// Bundles for as many slots from `first` on as have a quorum, up to a full proposal. A report that is far larger than
+    /// Bundles for as many slots from `first` on as have a quorum, up to the `most` or a full proposal. A report that is far larger than
     /// most, or has far more rows that few others name, is used only if there is no quorum without it, and only when
     /// `is_pressed` or no other can come.
     pub fn bundles(
         &self,
         bench: &Bench,
         (me, own): (NodeId, &Series),
-        mut first: Slot,
+        (mut first, most): (Slot, usize),
         is_pressed: bool,
     ) -> Vec<Bundle> {
         let (mut bundles, mut rows) = (Vec::new(), 0);
-        while bundles.len() < MOST_BLOCKS && rows < FULL_ROWS {
+        while bundles.len() < most.min(MOST_BLOCKS) && rows < FULL_ROWS {
             let staying = bench.seats().iter().enumerate().filter(|it| !it.1.has_left());
             let covering = staying.clone().filter_map(|(at, seat)| {
                 let series = if seat.id == me { own } else { self.0.get(&seat.id)? };

@@ -39,6 +39,8 @@ pub enum Scenario {
     Hostile,
     /// 15% of the members keep their batches from two fifths of the clerks for a second
     Withheld,
+    /// 15% of the members fork their chains at once, and are barred
+    Forks,
     /// The leader is killed a third of the way in, and started again at two thirds
     LeaderDies,
     /// A third of the clerks lose power for 5 s, which leaves no quorum
@@ -234,6 +236,10 @@ pub fn run(options: &Options) -> Figures {
             venue.stragglers.extend(others.take(members.len() * usize::from(options.slow) / clerks));
             (first_lag, last_loads) = (least_lag(&venue), loads(&venue));
         }
+        if elapsed == settled && options.scenario == Scenario::Forks {
+            let count = (members.len() as f64 * FALSE_SHARE) as usize;
+            venue.fork(&Vec::from_iter(members.choose_multiple(&mut rng, count).copied()));
+        }
         if elapsed == ms / 30 * 10 {
             down = match options.scenario {
                 Scenario::LeaderDies => {
@@ -317,7 +323,8 @@ pub fn run(options: &Options) -> Figures {
     venue.run(4000);
 
     let honest = || venue.record.batches.values().filter(|it| !backdaters.contains(&it.publisher));
-    let (member_bytes, member_cpu) = follow(&venue, shuffled[clerks - 1]);
+    let (member_bytes, member_cpu) =
+        if venue.forkers.is_empty() { follow(&venue, shuffled[clerks - 1]) } else { Default::default() };
     let figures = Figures {
         skipped_holds: None,
         finality: finality(&venue, &members[..SAMPLED], &backdaters, clerks, &mut rng),

@@ -4,6 +4,7 @@
 //! Every run checks that no two tapes differ, that each certificate holds, and that no honest clerk contradicts a vote.
 
 pub mod benchmark;
+mod cheats;
 mod disk;
 mod false_clerk;
 mod flow;

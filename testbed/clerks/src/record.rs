@@ -1,6 +1,6 @@
 //! What a run has put on the tape, and the checks that hold in every run.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use evencast_tape::{Block, Hash, Vote};
 use evencast_types::{NodeId, WallTime};
@@ -32,6 +32,10 @@ pub struct Record {
     pub batches: FxHashMap<Hash, Taped>,
     /// Pairs of an honest batch and a backdated reaction to it.
     pub races: Vec<(Hash, Hash)>,
+    /// The batches that are beside their publishers' own chains.
+    pub(crate) forged: FxHashMap<Hash, NodeId>,
+    /// The members of whose forks a clerk has given its node a proof.
+    pub proven: BTreeSet<NodeId>,
     taped: FxHashMap<NodeId, usize>,
     votes: BTreeMap<(NodeId, Occasion), Vec<(u32, Vote)>>,
     /// Votes that contradict one which the same clerk cast before its disk lost it.
@@ -59,6 +63,9 @@ impl Record {
         for entry in &block.entries {
             assert!((time..=block.end).contains(&entry.time), "block {} is out of order", block.number);
             time = entry.time;
+            if self.forged.contains_key(&entry.hash) {
+                continue;
+            }
             let next = self.taped.entry(entry.publisher).or_default();
             let sent = &publishers[entry.publisher.index()].chain[*next];
             assert_eq!(entry.place(), sent.place, "a batch is skipped or repeated");

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use evencast_clerk::{Clerk, Input, Output, Setup, Standing, Status, wiretap};
+use evencast_clerk::{Clerk, Input, NOTES_PER_STEP, Output, Setup, Standing, Status, wiretap};
 use evencast_proto::{BATCH_EVERY, Suite};
 use evencast_sys::host::clock::thread_cpu_time;
 use evencast_tape::{Certified, Hash, Rejection, slot};
@@ -16,6 +16,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rustc_hash::FxHashMap;
 
+use crate::cheats::Forkers;
 use crate::flow::{Publisher, Sent};
 use crate::host::{BEGINNING, Direction, Event};
 use crate::suite::{CHECKS, IS_REAL, Switched};
@@ -83,6 +84,7 @@ pub struct Venue {
     pub stragglers: BTreeSet<NodeId>,
     /// These are on side 1.
     pub cut_off: Vec<NodeId>,
+    pub(crate) forkers: Forkers,
     pub record: Record,
     stretches: FxHashMap<(usize, Hash), Arc<Certified>>,
 }
@@ -119,6 +121,7 @@ impl Venue {
             misdaters: Vec::new(),
             stragglers: BTreeSet::new(),
             cut_off: Vec::new(),
+            forkers: Forkers::new(),
             record: Record::default(),
             stretches: FxHashMap::default(),
             plan,
@@ -277,7 +280,8 @@ impl Venue {
 
     /// How many batches that landed before `ms` are not on the tape.
     pub fn untaped(&self, ms: u64) -> usize {
-        let landed = self.publishers.iter().flat_map(|it| &it.chain).filter(|it| it.lands < ms);
+        let honest = self.publishers.iter().filter(|it| !self.record.forged.values().any(|&id| id == it.id));
+        let landed = honest.flat_map(|it| &it.chain).filter(|it| it.lands < ms);
         landed.filter(|it| !self.record.batches.contains_key(&it.place.hash)).count()
     }
 
@@ -294,6 +298,7 @@ impl Venue {
                 }
                 self.stall_by_chance(at);
                 self.tell_backlog(at);
+                self.tell_proofs(at);
                 self.step(at);
             }
         }
@@ -378,6 +383,7 @@ impl Venue {
         let side = self.side_of(id);
         let sent = self.publishers[id.index()].sign(self.roster.name(), instant, lands);
         let (seal, hash, index) = (sent.seal, sent.place.hash, self.publishers[id.index()].chain.len() - 1);
+        let stopped = self.split(id, lands);
         for at in 0..self.hosts.len() {
             let (to, conduct) = (self.hosts[at].id, self.hosts[at].conduct);
             if self.hosts[at].side != side {
@@ -410,6 +416,9 @@ impl Venue {
                 let read = notice + self.hosts[at].backlog_ms;
                 self.post(at, read, Event::Input(Input::Notice { publisher: id, instant, seal, arrived }));
             }
+            if stopped.contains(&at) {
+                continue;
+            }
             // A node hands a publisher's batches over in sequence, so a lost copy holds up those behind it.
             let handed = &mut self.hosts[at].handed[id.index()];
             handed.1 = handed.1.max(body);
@@ -428,7 +437,8 @@ impl Venue {
         let (host, now) = (&self.hosts[at], self.now);
         let lacked = |it: &Publisher| {
             let missed = host.handed[it.id.index()].0..it.chain.partition_point(|it| it.lands + 100 <= now);
-            (!missed.is_empty() && self.side_of(it.id) == host.side).then_some((it.id, missed))
+            let is_served = self.side_of(it.id) == host.side && !self.forkers.contains_key(&it.id);
+            (!missed.is_empty() && is_served).then_some((it.id, missed))
         };
         let (mut lacked, mut room) = (Vec::from_iter(self.publishers.iter().filter_map(lacked)), usize::MAX);
         if let Some(rate) = host.repairs_per_s {
@@ -528,7 +538,9 @@ impl Venue {
         host.due = now + (due - clocks.mono).as_micros().div_ceil(1000) as u64;
         let rested = if let Conduct::Slow(ms) = host.conduct { now + ms } else { now + rest_ms };
         host.busy_until = rested.max(synced_at() + charged_ms);
-        outputs.into_iter().for_each(|(when, output)| self.carry(at, when + charged_ms, output));
+        for (nth, (when, output)) in outputs.into_iter().enumerate() {
+            self.carry(at, when + charged_ms + (nth / NOTES_PER_STEP) as u64, output);
+        }
         if disk.is_off() {
             self.cut_power(at);
         }
@@ -602,6 +614,11 @@ impl Venue {
         match output {
             Output::Note { to, bytes } => self.transmit(at, when, to, bytes),
             Output::Syncs => {}
+            Output::Fork(fork) => {
+                let id = fork.publisher();
+                assert!(self.record.forged.values().any(|&it| it == id), "honest member {id} is accused");
+                self.record.proven.insert(id);
+            }
             Output::Final { certified, batches } => {
                 self.hosts[at].own_finals += 1;
                 let hashes =

@@ -74,6 +74,7 @@ catalogue! {
     PostSeat "post-seat" "Sits in a post's subnet, or comes in by one provider and leaves by another. It shows as lead, not gain.",
     FloodPost "flood-post" "Sits where a farther post would be early, and floods the nearest off the network.",
     FloodLending "flood-lending" "Fills lenders' posts with junk shares, and floods a peer with empty bodies and shares.",
+    LostOpening "lost-opening" "Offers the clerks an opening that loses to its own chain, and a batch that builds on it.",
     SkipHold "skip-hold" "Sends its own orders unheld.",
     OwnRouter "own-router" "Has several prefixes routed to it, and plays their routers. It needs power over routers.",
     JamRouter "jam-router" "Keeps a queue or a load above its last link. It needs power over routers.",
@@ -111,11 +112,14 @@ impl Attack {
     }
 
     /// Everything that a host can do, but for `skip-hold`, which is measured as overtaking, `flood-post`,
-    /// which is a fault that makes a metro late, and `flood-lending`, whose packets would swamp a large run.
+    /// which is a fault that makes a metro late, `flood-lending`, whose packets would swamp a large run, and
+    /// `lost-opening`, which only real clerks can feel.
     pub fn all() -> Self {
         let is_in = |tactic: &Tactic| {
-            !matches!(tactic, Tactic::SkipHold | Tactic::FloodPost | Tactic::FloodLending)
-                && !tactic.needs_power_over_routers()
+            !matches!(
+                tactic,
+                Tactic::SkipHold | Tactic::LostOpening | Tactic::FloodPost | Tactic::FloodLending
+            ) && !tactic.needs_power_over_routers()
         };
         Self::new(Tactic::CATALOGUE.iter().copied().filter(is_in))
     }

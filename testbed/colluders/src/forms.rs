@@ -175,6 +175,7 @@ impl Trick {
             | Tactic::Stuff
             | Tactic::CryOverload
             | Tactic::FloodLending
+            | Tactic::LostOpening
             | Tactic::SkipHold => &[],
         }
     }

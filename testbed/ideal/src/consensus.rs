@@ -103,7 +103,12 @@ impl Consensus {
         for &id in voters.iter().choose_multiple(&mut self.rng, bench.quorum()) {
             self.clerks.0[&id].reports.from(first).take(MOST_REPORTS).for_each(|it| tray.add(id, it.clone()));
         }
-        let bundles = tray.bundles(bench, (NodeId(u16::MAX), &Series::default()), first, true);
+        let bundles = tray.bundles(
+            bench,
+            (NodeId(u16::MAX), &Series::default()),
+            (first, evencast_tape::MOST_BLOCKS),
+            true,
+        );
         bundles.first()?;
         let ballot = Proposal::opening(reel.ledger(), bench);
         let parent = Parent { bench, roster, ballot: &ballot, cut: reel.ledger().cut() };

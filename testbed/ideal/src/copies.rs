@@ -50,7 +50,7 @@ impl Copies {
         self.by_node.get(node.index()).is_some_and(|it| it.has_replayed && it.length == reel.len())
     }
 
-    fn length(&self, node: NodeId) -> usize {
+    pub fn length(&self, node: NodeId) -> usize {
         self.by_node.get(node.index()).map_or(0, |it| it.length)
     }
 

@@ -10,12 +10,13 @@ mod consensus;
 mod copies;
 mod reel;
 
+use std::collections::HashMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use evencast_proto::batch::Batch;
 use evencast_proto::{Core, Final, Store, Suite, TapeNews};
-use evencast_tape::{Block, Ledger, Placed};
+use evencast_tape::{Block, Certified, Ledger, Placed};
 use evencast_types::{Instant, NodeId, Now, Roster, WallTime};
 
 use consensus::Consensus;
@@ -126,6 +127,22 @@ impl Tape {
     pub fn step(&mut self, now: Instant, venue: &mut impl Venue) -> bool {
         let voters = self.consensus.step(now, venue, &mut self.reel, &self.copies);
         self.copies.step(now, venue, &self.reel, &voters, self.fetched_bytes_per_s)
+    }
+
+    /// Takes a stretch that real clerks have made. They then call [`Self::spread`] in place of [`Self::step`].
+    pub fn append(&mut self, now: Instant, certified: Certified, batches: Vec<Batch>) {
+        let batches = HashMap::<_, _>::from_iter(batches.into_iter().map(|it| (it.hash(), it)));
+        self.reel.append(now, certified, |entry| batches[&entry.hash].clone());
+    }
+
+    /// Brings the stretches to the nodes. The `voters` have the last one already.
+    pub fn spread(&mut self, now: Instant, venue: &impl Venue, voters: &[NodeId]) -> bool {
+        self.copies.step(now, venue, &self.reel, voters, self.fetched_bytes_per_s)
+    }
+
+    /// How many stretches the node has.
+    pub fn stretches_at(&self, node: NodeId) -> usize {
+        self.copies.length(node)
     }
 
     /// What the node has learned in the last step.

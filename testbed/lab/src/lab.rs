@@ -473,7 +473,10 @@ impl Lab {
 
     pub(crate) fn spawn(&mut self, node: NodeId) -> anyhow::Result<()> {
         let mut command = match self.peer.as_deref() {
-            Some([program, arguments @ ..]) => {
+            // Only this program can play a colluder.
+            Some([program, arguments @ ..])
+                if self.cast.coalition.is_none() || !self.venue().colludes[node.index()] =>
+            {
                 let mut command = Command::new(program);
                 command.args(arguments).arg("--config").arg(self.files.config(node)).stdin(Stdio::null());
                 command

@@ -65,7 +65,15 @@ impl<S: Suite> Simulation<S> {
 
     pub(crate) fn turn_tape(&mut self) {
         let mut tape = self.tape.take().expect("no turn is under way");
-        if tape.step(Instant::from_nanos(self.now_ns()), self) {
+        let now = Instant::from_nanos(self.now_ns());
+        let has_news = if let Some(mut clerks) = self.real_clerks.take() {
+            let voters = clerks.step(self, &mut tape);
+            self.real_clerks = Some(clerks);
+            tape.spread(now, self, &voters)
+        } else {
+            tape.step(now, self)
+        };
+        if has_news {
             self.change_hosts(|host, step| {
                 for news in tape.news_for(host.machine.id()) {
                     host.with_process(step, |process, machine| {

@@ -127,3 +127,20 @@ fn slow_planning_shows_in_the_figures() {
     let hidden_ns = 3_000_000 / small(EstimatorName::DirectPing).nodes as u32;
     assert!(delay_us(hidden_ns + 50_000) > delay_us(100) + 1000.0);
 }
+
+/// The ideal tape cannot stall, so only these show it if an attack on the cores does that to the clerks.
+#[test]
+fn real_clerks_keep_the_tape_going_beside_real_cores_while_one_offers_a_lost_opening() {
+    let options = RunOptions {
+        nodes: 7,
+        colluders: 0.15,
+        rate: 100.0,
+        seconds: 8.0,
+        attack: Some("lost-opening".into()),
+        ..small(EstimatorName::DirectPing)
+    };
+    let report = run(&options, &SimOptions { real_clerks: true, no_twin: true, ..quick() });
+    assert_delivered(&report);
+    let lags_ms = report.extra["tape_lags_ms"].as_array().unwrap();
+    assert!(lags_ms.len() >= 8 && lags_ms.iter().all(|it| it.as_u64().unwrap() < 1500), "{lags_ms:?}");
+}

@@ -17,7 +17,7 @@ pub const ASK_EVERY: Duration = Duration::from_millis(150);
 /// About what a new leader can have in flight. It asks for more as it needs them, so a backlog does not swamp it.
 const PAGE: usize = 24;
 /// A leader's work for each slot grows with the clerks, so half as many as this may send twice as much at once.
-const MANY_CLERKS: usize = 28;
+pub const MANY_CLERKS: usize = 28;
 /// Short messages cost a leader's link little, so only its processor limits them.
 const SHORT_STRIDE: usize = 4;
 /// The link repeats what it loses, so until then a page that is asked for again is on its way, or waits to be read.

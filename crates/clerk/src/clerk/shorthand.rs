@@ -11,12 +11,14 @@ use evencast_batch::Suite;
 use evencast_batch::batch::Header;
 use evencast_tape::slot::{self, Slot};
 use evencast_tape::{
-    Cut, Doubt, Entry, Guess, Hash, Meaning, Proposal, Report, Row, RowIndex, RowName, Short, Whole,
+    Cut, Doubt, Entry, Guess, Hash, Meaning, Proposal, Report, Row, RowIndex, RowName, Series, Short, Whole,
+    encode,
 };
 use evencast_types::{Instant, NodeId, Now};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
+use super::reports::MANY_CLERKS;
 use super::shelf::MOST_WANTED;
 use super::{Clerk, FETCH_EVERY};
 use crate::engine::read_ballot;
@@ -27,17 +29,44 @@ use crate::store::Disk;
 /// The most rows, and messages, that are kept of those sent, and of each peer's that are not yet made out.
 const MOST_ROWS: usize = 1 << 18;
 const MOST_MESSAGES: usize = 256;
+/// Of each peer's reports that have not been looked at. An honest page has 2 MB at most.
+const MOST_UNOPENED_BYTES: usize = 4 << 20;
+const MOST_SENT_BEFORE: usize = 4096;
 /// A backlog of reports must not keep a clerk from its votes and its answers.
 const REPORTS_PER_TURN: usize = 96;
+/// The next leader reads so many reports of each clerk past the tape's end, which is more than its first proposal takes.
+const NEXT_LEADER_READS: usize = 16;
+/// The leader reads so far past its last proposal.
+const LEADER_READS: usize = 24;
 
 struct Sent {
     id: u32,
     /// The start of the report's signature, or the ballot's digest.
     key: Hash,
+    /// A report's.
+    slot: Option<Slot>,
     message: Bytes,
     meaning: Meaning,
     at: Instant,
     answered: Vec<NodeId>,
+}
+
+/// A report that no longer has room among the [`Sent`]. Its rows are still in the clerk's own series.
+struct SentBefore {
+    id: u32,
+    key: Hash,
+    slot: Slot,
+    answered: Vec<NodeId>,
+}
+
+fn key_of_report(report: &Report) -> Hash {
+    *<[u8; 64]>::from(report.signature).first_chunk().expect("64 bytes")
+}
+
+struct Unopened {
+    id: u32,
+    short: Short,
+    bytes: usize,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -79,27 +108,35 @@ pub struct Shorthand {
     pub is_spoken: bool,
     rng: ChaCha20Rng,
     sent: VecDeque<Sent>,
+    sent_before: VecDeque<SentBefore>,
     waiting: Vec<Waiting>,
+    /// Reports that have not been looked at, by writer and slot.
+    unopened: BTreeMap<NodeId, BTreeMap<Slot, Unopened>>,
     has_more: bool,
     asks: BTreeMap<AskKey, Ask>,
 }
 
 impl Shorthand {
     pub fn new(seed: [u8; 32]) -> Self {
-        let (index, is_spoken, sent, waiting, has_more, asks) = Default::default();
-        Self { index, is_spoken, rng: ChaCha20Rng::from_seed(seed), sent, waiting, has_more, asks }
+        let (index, is_spoken, sent, waiting, unopened, has_more, asks) = Default::default();
+        let (rng, sent_before) = (ChaCha20Rng::from_seed(seed), VecDeque::new());
+        Self { index, is_spoken, rng, sent, sent_before, waiting, unopened, has_more, asks }
     }
 
     fn keep(&mut self, key: Hash, (short, meaning): (Short, Meaning), now: Instant) -> Bytes {
         let mut rows = meaning.rows() + self.sent.iter().map(|it| it.meaning.rows()).sum::<usize>();
         while !self.sent.is_empty() && (rows > MOST_ROWS || self.sent.len() >= MOST_MESSAGES) {
-            rows -= self.sent.pop_front().map_or(0, |it| it.meaning.rows());
+            let Sent { id, key, slot, meaning, answered, .. } = self.sent.pop_front().expect("it has some");
+            rows -= meaning.rows();
+            self.sent_before.extend(slot.map(|slot| SentBefore { id, key, slot, answered }));
+            self.sent_before.drain(..usize::from(self.sent_before.len() > MOST_SENT_BEFORE));
         }
-        let id = self.rng.random();
+        let (id, slot) = (self.rng.random(), short.report().map(|it| it.sighting.slot));
         let message = Message::Short(id, short).encode();
         self.sent.push_back(Sent {
             id,
             key,
+            slot,
             message: message.clone(),
             meaning,
             at: now,
@@ -117,7 +154,7 @@ impl Shorthand {
         if !self.is_spoken || report.sighting.rows() == 0 {
             return Message::Report(report.clone()).encode();
         }
-        let key = *<[u8; 64]>::from(report.signature).first_chunk().expect("64 bytes");
+        let key = key_of_report(report);
         self.written(&key, now).unwrap_or_else(|| {
             let short = Short::of_report(report, named_before, &self.index, self.rng.random());
             self.keep(key, short, now)
@@ -140,7 +177,15 @@ impl Shorthand {
     }
 
     /// Each peer is answered once about each message.
-    pub fn answer(&mut self, from: NodeId, id: u32, doubt: &Doubt) -> Option<Bytes> {
+    pub fn answer(&mut self, from: NodeId, id: u32, doubt: &Doubt, own: &Series) -> Option<Bytes> {
+        // Every change of leader writes a backlog anew, and its reader may come to it seconds later.
+        if let Some(old) = self.sent_before.iter_mut().find(|it| it.id == id && !it.answered.contains(&from))
+        {
+            old.answered.push(from);
+            let meaning =
+                Meaning::of_report(own.from(old.slot).next().filter(|it| key_of_report(it) == old.key)?);
+            return Some(Message::Rows(id, meaning.answer(doubt, &mut self.index)).encode());
+        }
         let sent = self.sent.iter_mut().find(|it| it.id == id && !it.answered.contains(&from))?;
         sent.answered.push(from);
         Some(Message::Rows(id, sent.meaning.answer(doubt, &mut self.index)).encode())
@@ -173,7 +218,23 @@ impl Shorthand {
     /// Whether that clerk's report on that slot has come, and is being made out.
     pub fn awaits_report(&self, from: NodeId, slot: Slot) -> bool {
         let is_it = |it: &Short| it.ballot().is_none() && it.slot() == Some(slot);
-        self.waiting.iter().any(|it| it.from == from && is_it(&it.guess.short))
+        self.unopened.get(&from).is_some_and(|it| it.contains_key(&slot))
+            || self.waiting.iter().any(|it| it.from == from && is_it(&it.guess.short))
+    }
+
+    /// How many reports and proposals are new, wait for batches, and wait for their writer.
+    pub fn summary(&self) -> String {
+        let mut counts = [[0; 3]; 2];
+        for it in &self.waiting {
+            let stage = match it.stage {
+                Stage::New | Stage::Corrected => 0,
+                Stage::Fetching(_) => 1,
+                Stage::Doubted(_) => 2,
+            };
+            counts[usize::from(it.guess.short.ballot().is_some())][stage] += 1;
+        }
+        let unopened: usize = self.unopened.values().map(BTreeMap::len).sum();
+        format!("unopened={unopened} short_reports={:?} short_proposals={:?}", counts[0], counts[1])
     }
 
     pub fn next_timer(&self, now: Instant) -> Instant {
@@ -188,6 +249,64 @@ impl Shorthand {
 impl<S: Suite, D: Disk> Clerk<S, D> {
     pub(super) fn take_short(&mut self, from: NodeId, id: u32, short: Short, now: Now) {
         if self.is_passed(&short) {
+            return;
+        }
+        let Some(slot) = short.slot().filter(|_| short.ballot().is_none()) else {
+            return self.open_short(from, id, short, now);
+        };
+        let own = self.shorthand.unopened.entry(from).or_default();
+        own.insert(slot, Unopened { id, bytes: encode(&short).len(), short });
+        let mut bytes: usize = own.values().map(|it| it.bytes).sum();
+        while own.len() > MOST_MESSAGES || bytes > MOST_UNOPENED_BYTES {
+            bytes -= own.pop_last().map_or(0, |it| it.1.bytes);
+        }
+    }
+
+    /// A backlog is read the oldest slot first, and only as far as this clerk can soon use it. A new leader that read
+    /// one clerk's whole page before the next one's would not have a quorum for its first block until its view had ended.
+    fn open_reports(&mut self, now: Now) {
+        let taped = slot::of(self.ledger.tip().end);
+        self.shorthand.unopened.values_mut().for_each(|it| *it = it.split_off(&taped));
+        let (first, ahead) = match self.proposes_from() {
+            Some(first) => (first.max(taped), LEADER_READS),
+            None if self.leaders(now.mono).contains(&self.me) => (taped, NEXT_LEADER_READS),
+            None => (taped, 0),
+        };
+        // Fewer clerks have fewer reports on each slot, and views that are stretched cover more slots.
+        let ahead =
+            ahead * (MANY_CLERKS / self.links.peers().count().max(1)).max(1) * self.tempo.stretch() as usize;
+        let mut due = Vec::new();
+        for (&from, own) in &self.shorthand.unopened {
+            if own.is_empty() || !self.gate.is_open(from, now.mono) {
+                continue;
+            }
+            // A report may stand for a long stretch of slots before its own, so the distance counts in reports.
+            let read = self.reports.tray.of(from).into_iter().flat_map(|it| it.from(first).take(ahead));
+            let opened = self.shorthand.waiting.iter().filter(|it| it.from == from);
+            let read = read.chain(opened.filter_map(|it| it.guess.short.report())).map(|it| it.sighting.slot);
+            let mut slots = Vec::from_iter(read.chain(own.keys().copied()).filter(|&it| it >= first));
+            slots.sort_unstable();
+            slots.dedup();
+            due.extend(slots.into_iter().take(ahead).filter(|it| own.contains_key(it)).map(|it| (it, from)));
+        }
+        due.sort_unstable();
+        self.shorthand.has_more = due.len() > REPORTS_PER_TURN;
+        for (slot, from) in due.into_iter().take(REPORTS_PER_TURN) {
+            if self.gate.is_open(from, now.mono)
+                && let Some(Unopened { id, short, .. }) =
+                    self.shorthand.unopened.get_mut(&from).and_then(|it| it.remove(&slot))
+            {
+                self.open_short(from, id, short, now);
+            }
+        }
+    }
+
+    fn open_short(&mut self, from: NodeId, id: u32, short: Short, now: Now) {
+        // A message may come twice, and its writer answers only one doubt.
+        let is_known = |it: &Report| self.reports.tray.of(from).is_some_and(|all| all.has_signed(it));
+        if short.report().is_some_and(is_known)
+            || self.shorthand.waiting.iter().any(|it| (it.from, it.id) == (from, id))
+        {
             return;
         }
         let Some(guess) = Guess::new(short) else { return self.gate.penalize(from, now.mono) };
@@ -205,18 +324,9 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
 
     pub(super) fn read_shorts(&mut self, now: Now) {
         self.shorthand.asks.retain(|_, it| now.mono < it.until);
+        self.open_reports(now);
         let mut waiting = std::mem::take(&mut self.shorthand.waiting);
-        let mut room = REPORTS_PER_TURN;
-        waiting.retain_mut(|it| {
-            let is_new_report = it.stage == Stage::New && it.guess.short.ballot().is_none();
-            if self.is_passed(&it.guess.short) || is_new_report && room == 0 {
-                return !self.is_passed(&it.guess.short);
-            }
-            let stays = self.read_short(it, now);
-            room -= usize::from(is_new_report && !(stays && it.stage == Stage::New));
-            stays
-        });
-        self.shorthand.has_more = room == 0;
+        waiting.retain_mut(|it| !self.is_passed(&it.guess.short) && self.read_short(it, now));
         self.shorthand.waiting = waiting;
     }
 

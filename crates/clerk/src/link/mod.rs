@@ -19,8 +19,10 @@ const MOST_BYTES: usize = MOST_PROPOSAL_BYTES * 3 / 2;
 /// The most notes to one peer that are not yet acknowledged.
 const WINDOW: usize = 1024;
 /// All peers together get so many notes in each step, which is about 1 Gbit/s.
-const NOTES_PER_STEP: usize = 100;
-const STEP: Duration = Duration::from_millis(1);
+pub const NOTES_PER_STEP: usize = 100;
+pub const STEP: Duration = Duration::from_millis(1);
+/// A clerk sends only at the end of a turn, so a long turn gets the notes of up to so many steps.
+const MOST_STEPS: u128 = 50;
 /// One peer gets a note each so often, which is about 5 MB/s, and this much ahead of that.
 const PEER_PACE: Duration = Duration::from_micros(250);
 const PEER_BURST: Duration = Duration::from_millis(50);
@@ -192,7 +194,8 @@ impl Links {
     /// Sends what is due, and returns when to call again.
     pub fn flush(&mut self, now: Instant, send: &mut impl FnMut(NodeId, Bytes)) -> Instant {
         if now >= self.step.0 + STEP {
-            self.step = (now, NOTES_PER_STEP);
+            let steps = ((now - self.step.0).as_nanos() / STEP.as_nanos()).min(MOST_STEPS);
+            self.step = (now, NOTES_PER_STEP * steps as usize);
         }
         for (&id, peer) in &mut self.peers {
             peer.expire(now);

@@ -124,3 +124,17 @@ fn a_peer_that_is_slow_to_answer_gets_few_notes_again() {
     }
     assert!((100..120).contains(&sent), "{sent}");
 }
+
+#[test]
+fn a_clerk_whose_turns_are_long_sends_as_much_as_one_whose_turns_are_short() {
+    let sent_with_turns_of = |ms: usize| {
+        let (mut links, peers, mut sent) = (Links::new(0), Vec::from_iter((0..30).map(NodeId)), 0);
+        links.set_peers(&peers);
+        peers.iter().for_each(|&id| links.knock(id, message(400 * PIECE_BYTES)));
+        for now in (100..=300).step_by(ms) {
+            links.flush(Instant::ZERO + Duration::from_millis(now), &mut |_, _| sent += 1);
+        }
+        sent
+    };
+    assert_eq!([1, 40].map(sent_with_turns_of), [12_000; 2]);
+}

@@ -14,6 +14,7 @@ use evencast_sys::host::{WakeFd, clock, lower_priority, wait_readable};
 use evencast_types::{Instant, WallTime};
 
 use super::SharedWithTape;
+use super::clerk_sender::ClerkSender;
 use super::clerk_socket::ClerkSocket;
 use super::machine::Clerk;
 use crate::clocks::Clocks;
@@ -30,6 +31,7 @@ const MOST_LOG_READS: usize = 32;
 struct Shared {
     desk: Arc<SharedWithTape>,
     socket: Arc<ClerkSocket>,
+    sender: ClerkSender,
     clocks: Clocks,
     inputs: Mutex<Vec<Input>>,
     status: Mutex<Status>,
@@ -48,7 +50,7 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 /// Dropping it stops the clerk, and waits for that.
 pub(super) struct ClerkThread {
     shared: Arc<Shared>,
-    /// The clerk's own, and one that empties the socket while that waits for its disk or for a core.
+    /// The clerk's own, one that empties the socket while that waits for its disk or for a core, and the sender's.
     threads: Vec<JoinHandle<()>>,
 }
 
@@ -60,15 +62,27 @@ impl ClerkThread {
         socket: Arc<ClerkSocket>,
         clocks: Clocks,
     ) -> io::Result<Self> {
-        let (inputs, status, is_rung, is_nudged, is_stopping) = Default::default();
+        let (sender, inputs, status, is_rung, is_nudged, is_stopping) = Default::default();
         let bell = WakeFd::new()?;
-        let shared =
-            Arc::new(Shared { desk, socket, clocks, inputs, status, is_rung, bell, is_nudged, is_stopping });
+        let shared = Arc::new(Shared {
+            desk,
+            socket,
+            sender,
+            clocks,
+            inputs,
+            status,
+            is_rung,
+            bell,
+            is_nudged,
+            is_stopping,
+        });
         let mut running = Self { shared: Arc::clone(&shared), threads: Vec::new() };
         let (builder, theirs) =
             (|name: &str| thread::Builder::new().name(name.to_owned()), Arc::clone(&shared));
         running.threads.push(builder("clerk").stack_size(8 << 20).spawn(move || theirs.serve(setup, disk))?);
-        running.threads.push(builder("clerk-relief").spawn(move || shared.relieve())?);
+        let theirs = Arc::clone(&shared);
+        running.threads.push(builder("clerk-relief").spawn(move || theirs.relieve())?);
+        running.threads.push(builder("clerk-sender").spawn(move || shared.sender.serve(&shared.socket))?);
         Ok(running)
     }
 }
@@ -104,6 +118,7 @@ impl Drop for ClerkThread {
     fn drop(&mut self) {
         self.shared.is_stopping.store(true, Ordering::Release);
         self.shared.bell.wake();
+        self.shared.sender.close();
         for thread in self.threads.drain(..) {
             thread.thread().unpark();
             let _ = thread.join();
@@ -184,10 +199,10 @@ impl Shared {
 
             due = clerk.poll(now, &mut |output| match output {
                 Output::Note { to, bytes } if self.socket.is_spoken() => notes.push((to, bytes)),
-                Output::Syncs => self.socket.send(notes.drain(..)),
+                Output::Syncs => self.sender.send(&self.socket, notes.drain(..)),
                 output => self.desk.carry(output),
             });
-            self.socket.send(notes.drain(..));
+            self.sender.send(&self.socket, notes.drain(..));
             *lock(&self.status) = clerk.status(now.mono);
             if !has_more {
                 thread::sleep((now.mono + clerk.rest() - clock::mono()).max(LEAST_REST));

@@ -3,6 +3,7 @@
 mod at_hand;
 mod canvass;
 mod clerk_feed;
+mod clerk_sender;
 mod clerk_socket;
 mod clerk_thread;
 mod clerking;
@@ -29,6 +30,7 @@ use bytes::Bytes;
 use crossbeam_queue::ArrayQueue;
 use evencast_clerk::{Input as ToClerk, Output};
 use evencast_proto::batch::Batch;
+use evencast_proto::fork::Fork;
 use evencast_proto::notice::Notice;
 use evencast_proto::{Core, Final, Production, Store, TapeNews, TapePace};
 use evencast_replica::{Lacked, Reader};
@@ -48,6 +50,7 @@ const MOST_NOTES: usize = 8192;
 const NOTES_PER_TURN: usize = 128;
 /// So many of the core's turns of final batches wait for it.
 const MOST_FINALS: usize = 64;
+const MOST_FORKS: usize = 1024;
 const TELL_EVERY: Duration = Duration::from_millis(250);
 const TELL_SOONEST: Duration = Duration::from_millis(20);
 
@@ -104,6 +107,8 @@ struct SharedWithTape {
     has_notes_out: AtomicBool,
     /// Final batches that the core is to fetch.
     lacked: ArrayQueue<Lacked>,
+    /// What the clerk has found among its batches.
+    forks: ArrayQueue<Box<Fork>>,
     /// Terms that the core has not yet taken.
     terms: ArcSwapOption<Terms>,
     clerk: ArcSwapOption<Box<dyn machine::Clerk>>,
@@ -121,6 +126,7 @@ impl SharedWithTape {
         Self {
             read_until: AtomicU64::new(0),
             lacked: ArrayQueue::new(MOST_NOTES),
+            forks: ArrayQueue::new(MOST_FORKS),
             wake_core,
             inputs,
             notes_in,
@@ -144,6 +150,7 @@ impl SharedWithTape {
             Output::Syncs => {}
             Output::Final { certified, batches } => self.tell(Input::Final(certified, batches)),
             Output::SkipTo(ledger) => self.tell(Input::SkipTo(ledger)),
+            Output::Fork(fork) => drop(self.forks.push(fork)),
             Output::Want { publisher, after } => self.tell(Input::Want(publisher, after)),
         }
     }
@@ -242,6 +249,10 @@ impl Tape {
         }
         for Lacked { peer, publisher, end } in std::iter::from_fn(|| desk.lacked.pop()).take(NOTES_PER_TURN) {
             core.handle_lacked(now, peer, publisher, end);
+        }
+        // Each costs two signatures.
+        if let Some(fork) = desk.forks.pop() {
+            core.handle_clerks_fork(now, &fork);
         }
         while let Some((arrived, news)) = core.poll_tape() {
             if let TapeNews::Note { note, .. } | TapeNews::ClerkNote { note, .. } = &news {

@@ -18,6 +18,7 @@ use crate::store::Store;
 use crate::stream::Checked;
 use crate::stream::ceiling::is_under_ceiling;
 use crate::wire::batch::Batch;
+use crate::wire::fork::Fork;
 use crate::wire::notice::Notice;
 use crate::wire::{Frame, Head, Piece};
 
@@ -135,6 +136,17 @@ impl<S: Suite, L: Store> Core<S, L> {
         let is_accused =
             |id: &NodeId| self.has_started && self.context.has_chain(*id) && self.streams.is_barred(*id);
         self.streams.forks().keys().copied().filter(is_accused).collect()
+    }
+
+    /// This node's clerk holds both batches, which may have come as offers or from other clerks.
+    pub fn handle_clerks_fork(&mut self, now: Now, fork: &Fork) {
+        if self.streams.is_news(now.mono, fork)
+            && self.streams.store.has_room()
+            && self.streams.is_real::<S>(&self.context.roster, fork)
+        {
+            self.streams.record_fork(now.mono, &mut self.context, fork);
+            self.follow_changes(now.mono);
+        }
     }
 
     /// The part of the venue's reach that this node needs for its own copies.

@@ -87,3 +87,16 @@ fn a_thief_cannot_get_the_new_holder_barred_at_a_node_that_lacks_the_revocation(
         net.assert_everyone_has(0, &orders);
     }
 }
+
+#[test]
+fn two_batches_that_only_one_clerk_holds_bar_their_member_everywhere() {
+    let mut net = Net::new(7, 3).started();
+    let [one, mut other] = two_versions(&net).map(|batch| batch.receipt());
+    let (real, now) = (Fork::between(one, other).unwrap(), net.clock(1));
+    other.signature[0] ^= 1;
+    for (fork, barred_at) in [(Fork::between(one, other).unwrap(), 0), (real, 7)] {
+        net.core(1).handle_clerks_fork(now, &fork);
+        net.run(ms(3000));
+        assert_eq!(barring(&mut net), barred_at);
+    }
+}

@@ -68,7 +68,7 @@ impl<K: Ord, V> Sorted<K, V> {
         self.0.range(self.0.partition_point(|it| it.0 < *key)..)
     }
 
-    pub fn last_before(&self, key: &K) -> Option<&K> {
-        Some(&self.0[self.0.partition_point(|it| it.0 < *key).checked_sub(1)?].0)
+    pub fn before(&self, key: &K) -> impl DoubleEndedIterator<Item = &(K, V)> {
+        self.0.range(..self.0.partition_point(|it| it.0 < *key))
     }
 }

@@ -87,6 +87,8 @@ pub struct RowIndex {
     chains: Vec<VecDeque<Seen>>,
     /// The slots for which a publisher was last named by prints.
     misread: FxHashMap<NodeId, Range<Slot>>,
+    /// The publishers of which it has seen two batches with one end, and when it last did. Their rows go whole.
+    forked: FxHashMap<NodeId, Slot>,
     sheets: BTreeMap<Slot, Sheet>,
     /// The first slot that the tape has not decided.
     pub taped: Slot,
@@ -105,6 +107,9 @@ impl RowIndex {
         if seen.back().is_none_or(|it| it.end < end) {
             seen.push_back(new);
         } else if let Err(at) = seen.binary_search_by_key(&(end, hash), |it| (it.end, it.hash)) {
+            if seen.range(at.saturating_sub(1)..).take(2).any(|it| it.end == end) {
+                self.forked.insert(publisher, new.came);
+            }
             seen.insert(at, new);
         } else {
             return;
@@ -149,7 +154,8 @@ impl RowIndex {
     /// As [`Self::find`], if a reader is likely to find `row` by that name too.
     pub(super) fn confirm(&self, name: RowName, row: &Row) -> Option<Entry> {
         let is_misread = || self.misread.get(&row.publisher).is_some_and(|it| it.end > self.taped);
-        if matches!(name, RowName::Nth { .. }) && is_misread() {
+        let has_forked = self.forked.get(&row.publisher).is_some_and(|&it| it + STUCK >= self.taped);
+        if has_forked || matches!(name, RowName::Nth { .. }) && is_misread() {
             return None;
         }
         self.find_within(name, WRITTEN_DEPTH).filter(|it| it.row() == *row)

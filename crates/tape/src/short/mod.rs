@@ -88,6 +88,11 @@ impl Short {
         if let Form::Proposal(ballot, _) = &self.form { Some(ballot) } else { None }
     }
 
+    /// The report without its rows.
+    pub fn report(&self) -> Option<&Report> {
+        if let Form::Report(report, _) = &self.form { Some(report) } else { None }
+    }
+
     /// The last slot of which it speaks.
     pub fn slot(&self) -> Option<Slot> {
         self.listings().last().map(|it| it.0)
@@ -104,6 +109,12 @@ impl Short {
 }
 
 impl Meaning {
+    /// That of any short form of the report. A report has no instants.
+    pub fn of_report(report: &Report) -> Self {
+        let entry = |&Row { publisher, end, hash }| Entry { publisher, end, hash, time: Default::default() };
+        Self(report.sighting.on_time.iter().chain(&report.sighting.late).map(entry).collect())
+    }
+
     pub fn rows(&self) -> usize {
         self.0.len()
     }

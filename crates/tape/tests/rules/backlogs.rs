@@ -60,7 +60,7 @@ fn slots_after_a_stop(speaking: usize) -> Vec<Slot> {
         };
         reports.into_iter().for_each(|it| tray.add(NodeId(seat as u16), it));
     }
-    tray.bundles(&bench, (NodeId(0), &own), SLOT, false).iter().map(Bundle::slot).collect()
+    tray.bundles(&bench, (NodeId(0), &own), (SLOT, MOST_BLOCKS), false).iter().map(Bundle::slot).collect()
 }
 
 #[test]

@@ -126,7 +126,7 @@ impl Command {
 
 fn list() {
     println!(
-        "{:16} Everything below, but for skip-hold, flood-post, flood-lending and what needs power over routers.",
+        "{:16} Everything below, but for skip-hold, flood-post, flood-lending, lost-opening and what needs power over routers.",
         "all"
     );
     println!("{:16} As all, without the forms marked *.", "host-only");

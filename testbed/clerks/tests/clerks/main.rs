@@ -7,6 +7,7 @@ mod calm;
 mod changes;
 mod chaos;
 mod charged;
+mod cheats;
 mod disks;
 mod hostile;
 mod outages;

@@ -2,6 +2,7 @@
 
 mod forger;
 mod junk;
+mod offers;
 mod shun;
 mod snoop;
 mod starve;
@@ -25,7 +26,8 @@ use crate::coalition::{Plot, Stage};
 use crate::crowd::{crowds, famine_in};
 use crate::trick::Trick;
 
-const TACTICS: [Tactic; 9] = [
+const TACTICS: [Tactic; 10] = [
+    Tactic::LostOpening,
     Tactic::FloodLending,
     Tactic::PickPost,
     Tactic::EarlyRepair,
@@ -46,6 +48,7 @@ pub(crate) struct Cheat {
     shun: Shun,
     junk: Junk,
     forger: Forger,
+    has_offered: bool,
     manner: Manner,
     famine: Option<Trick>,
     /// When the timeline told it to begin. Fits count from then, and otherwise from the clock's zero.
@@ -70,6 +73,7 @@ impl Cheat {
             shun: Shun::of(plot.stories[&node].seat()),
             junk: Junk::new(plot, node),
             forger,
+            has_offered: false,
             manner,
             famine,
             signalled: None,
@@ -145,6 +149,13 @@ impl<S: Suite> Conduct<S> for Cheat {
             }
             Output::Burst(mut burst) => {
                 let batch = self.forger.handle_burst(&burst);
+                if let Some((own, (&first, secret))) = batch.as_ref().zip(self.plot.secrets.first_key_value())
+                    && first == self.node
+                    && self.plot.plays(Tactic::LostOpening)
+                    && !std::mem::replace(&mut self.has_offered, true)
+                {
+                    offers::offer(own, (secret, &self.plot.roster), out);
+                }
                 if let Some(batch) = batch.filter(|_| self.plot.plays(Tactic::Equivocate) && !self.stuffs()) {
                     self.forger.equivocate(&batch, &mut burst);
                 }

@@ -1,0 +1,32 @@
+# A batch that is badly served
+
+**The problem.** A block waits until two thirds of the clerks hold a batch that perhaps one honest clerk has. So the tape's pace was that of the worst batch that any member could get a third of the clerks to name. One offer stopped it for a minute ([180.1](bugs/180.1-one-offer-stops-the-tape.md)), two branches for 17 s ([180.2](bugs/180.2-two-branches-stop-the-tape.md)), and many forks for 12 s ([180.3](bugs/180.3-many-forks-stop-starved-clerks.md)). No large simulation had shown any of it, because the simulator's tape is ideal. `sim run --real-clerks` now puts the real ones beside the real cores.
+
+**The choice.** Two designs were weighed.
+
+1. Keep the wire, and hold the desk to one rule: it names a row only while it can give the row's whole path, and keeps that until the report is decided. Make each fetch one round trip.
+2. Change the wire, so that a late row counts only when a quorum names it, and a timely row carries its parent. A batch that cannot be fetched is then never in a block.
+
+The first is built, since a venue can take it node by node. The second is not. It is what would end the cost of colluders who each offer their whole share to a third of the clerks.
+
+All figures here are simulated.
+
+## What each change gains
+
+The tester's runs of `sim tape --scenario forks --nodes 1000 --flow capped --real-signatures --charge 3` give the worst lag. A plus means that it was still rising.
+
+| Build | Seed 1 | Seed 2 | Seed 3 |
+|---|---|---|---|
+| 8faa7a69 | 12.9 s + | 19.7 s + | 16.9 s + |
+| A long turn sends more | 7.0 s + | 2.2 s | 7.1 s + |
+| One round trip for a fork, and the oldest slot first | 2.0 s | 4.4 s | 4.8 s |
+| One round trip for a fork, and a long turn sends more | 1.7 s | 1.9 s | 1.4 s |
+| All three | 1.6 s | 1.8 s | 1.8 s |
+
+## The review of the trial fixes
+
+- **Narrow links.** A long turn may now give 5,000 notes, which is 6 MB. Sent at once, they would stand ahead of the node's timed copies for 48 ms at 1 Gbit/s. So the clerk sends 100 itself, and a thread sends the rest at 100 a millisecond. On links of 100 Mbit/s, with no charge, a lost quorum's backlog was final after 4.2 s, against 4.0 s before (`--scenario quorum-returns --nodes 1000 --flow capped --seed 82 --seconds 18`). The old build then fell behind again, and ended with 60,285 batches off the tape. That is one run of each, with the notes sent at once.
+- **Unread reports.** The trial kept 256 of each clerk, of any size, which is 6 GB. They now have 4 MiB, and are not opened while their writer's gate is shut.
+- **A leader's excuse.** A backlog excuses a leader's delays only in its own judgement of itself, and only up to one timeout. A false clerk could always lie about that, so it gains nothing.
+- **Fewer different late rows, which was left out.** The trial had clerks name only one batch a second of a chain that is being repaired, which delays such a chain's newest row by 300 ms. It was meant to shrink the proposals after a partition. Alone, it did not: a leader's busiest second had 70.7 MB with it and 61.8 MB without, and the backlog was final after 4.0 s and 3.7 s (`--scenario cut-off --nodes 1000 --flow capped --seed 81 --seconds 20`, with no charge, one run of each).
+- **The log.** The trial wrote four lines a second, and one for each view that it gave up. A clerk now writes one a second once the tape is 2 s behind, and slows to one a minute.

@@ -1,0 +1,95 @@
+//! Publishers that give different clerks different batches.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use evencast_clerk::Input;
+use evencast_proto::batch::{Batch, Draft, Header, Place};
+use evencast_types::{NodeId, OrderId, Sequence};
+use rand::Rng;
+
+use crate::Venue;
+use crate::host::{BEGINNING, Event};
+use crate::suite::Switched;
+
+/// A node tells its clerk of new proofs so often.
+const TELL_EVERY_MS: u64 = 250;
+
+/// A member that signs two versions of each batch, as in the attack `equivocate`. The odd hosts get the second version of
+/// its first batch, and can attach no later one. They then have the proof, and pass it on.
+#[derive(Default)]
+pub struct Forker {
+    batches: usize,
+    /// When each host has the proof, and so takes no more.
+    barred_at: Vec<u64>,
+}
+
+pub type Forkers = BTreeMap<NodeId, Forker>;
+
+impl Venue {
+    /// These fork their chains with their next batches.
+    pub fn fork(&mut self, members: &[NodeId]) {
+        self.forkers.extend(members.iter().map(|&id| (id, Forker::default())));
+    }
+
+    /// A batch of so many orders beside the member's own chain. It is an opening if it skips numbers.
+    pub fn forge(&mut self, publisher: NodeId, previous: Place, skipped: u64, orders: u16, ms: u64) -> Batch {
+        let mut draft = Draft::default();
+        (0..orders).for_each(|_| draft.push(OrderId(self.rng().random()), &[1; 175]));
+        let (first, instant) = (Sequence(previous.end.0 + skipped), BEGINNING + Duration::from_millis(ms));
+        let header = Header { publisher, previous, first, count: 0, instant };
+        let batch = draft.sign::<Switched>(header, &self.signers.key(publisher), self.roster().name());
+        self.record.forged.insert(batch.hash(), publisher);
+        batch
+    }
+
+    /// The end of the member's own chain.
+    pub fn tip(&self, publisher: NodeId) -> Place {
+        self.publishers[publisher.index()].chain.last().map_or_else(Place::default, |it| it.place)
+    }
+
+    /// Their publisher sends them to those clerks alone.
+    pub fn offer(&mut self, batches: &[Batch], hosts: impl IntoIterator<Item = usize>) {
+        for at in hosts {
+            let when = self.now + 1 + self.delay_ms(batches[0].header().publisher, self.hosts[at].id) as u64;
+            batches
+                .iter()
+                .for_each(|it| self.post(at, when, Event::Input(Input::Offer { batch: it.clone() })));
+        }
+    }
+
+    /// The member has just signed a batch that `lands` then. Returns the hosts that will not take it.
+    pub(crate) fn split(&mut self, id: NodeId, lands: u64) -> Vec<usize> {
+        let Some(mut forker) = self.forkers.remove(&id) else { return Vec::new() };
+        let hosts = 0..self.hosts.len();
+        forker.batches += 1;
+        if forker.batches == 1 {
+            let header = *self.publishers[id.index()].chain.last().expect("it has signed").batch.header();
+            let twin =
+                self.forge(id, header.previous, header.first.since(header.previous.end), header.count, lands);
+            for at in hosts.clone().skip(1).step_by(2) {
+                let arrived = self.hosts[at].clocks(lands).wall;
+                self.post(
+                    at,
+                    lands,
+                    Event::Input(Input::Batch { batch: twin.clone(), arrived, position: None }),
+                );
+            }
+        } else if forker.batches == 2 {
+            let heard = |at| if at % 2 == 1 { 0 } else { self.rng().random_range(1..40) };
+            forker.barred_at = hosts.clone().map(heard).map(|ms| lands + ms).collect();
+        }
+        let has_stopped = |&at: &usize| at % 2 == 1 || forker.barred_at.get(at).is_some_and(|&it| it < lands);
+        let stopped = hosts.filter(has_stopped).collect();
+        self.forkers.insert(id, forker);
+        stopped
+    }
+
+    pub(crate) fn tell_proofs(&mut self, at: usize) {
+        if !self.forkers.is_empty() && (self.now + 37 * at as u64).is_multiple_of(TELL_EVERY_MS) {
+            let is_proven = |it: &Forker| it.barred_at.get(at).is_some_and(|&it| it <= self.now);
+            let accused = self.forkers.iter().filter(|it| is_proven(it.1)).map(|it| *it.0).collect();
+            self.post(at, self.now, Event::Input(Input::Accused(accused)));
+        }
+    }
+}
