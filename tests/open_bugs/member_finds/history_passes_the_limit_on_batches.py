@@ -10,22 +10,14 @@ cores to itself. CONTROL=1 sends the same batches as timed copies, which the lim
 stops.
 """
 
-import glob
 import os
-import struct
 import time
-from pathlib import Path
 
-from blake3 import blake3
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from false_frames import confirmations, meanwhile, send, sized, summary, thread_s, venue
-from rig import CONTROL, confirm, end, need, nodes, replay, say
+from false_batches import COPY, REPAIR, sign, take_over
+from false_frames import confirmations, meanwhile, send, summary, thread_s, venue
+from rig import CONTROL, end, nodes, replay, say
 
-COUNT, RATE, COPY, REPAIR = 450_000, 30_000, b"\1", b"\x0a"
-
-
-def hash_of(head, orders):
-    return blake3(head + blake3(orders).digest()).digest()
+COUNT, RATE = 450_000, 30_000
 
 
 def attack():
@@ -37,16 +29,10 @@ def attack():
 
 
 venue()
-need(number := confirm(6, b"the last true order"), "an order of node 6"), time.sleep(1)
-tape = b"".join(Path(it).read_bytes() for it in glob.glob("data1/tape/*.tape"))
-last = tape[tape.index(b"the last true order") - 142 :][:161]
-key = Ed25519PrivateKey.from_private_bytes(bytes.fromhex(Path("6.key").read_text().split()[1]))
-previous, instant, pieces = hash_of(last[:60], last[124:]), time.time_ns() - 3600 * 10**9, []
-for at in range(number + 1, number + 1 + COUNT):
-    head, orders = struct.pack("<HQ32sQHQ", 6, at, previous, at, 1, instant), struct.pack("<QQH", at, 0, 0)
-    previous = hash_of(head, orders)
-    batch = head + key.sign(blake3(b"case", key=previous).digest()) + orders
-    pieces.append(struct.pack("<HQHB", 6, at + 1, len(batch), 0) + sized(batch))
+(key, place), instant, pieces = take_over(), time.time_ns() - 3600 * 10**9, []
+for _ in range(COUNT):
+    piece, place = sign(key, place, instant, count=1)
+    pieces.append(piece)
 own, *others = sorted(os.sched_getaffinity(0))
 for n, node in nodes.items():
     for thread in os.listdir(f"/proc/{node.pid}/task"):
