@@ -1,0 +1,13 @@
+# 187.8: `subscribe --prefix --output` appends confirmed orders again, some with no `repeat` (open, no test in CI)
+
+A model found it on real daemons of 8faa7a69. `tests/open_bugs/record_finds/filtered-subscribe-appends-an-order-again.py` shows it.
+
+The promises: no subscriber is shown an order twice without `repeat`, and `--output` "appends each order once".
+
+A writer's order that the prefix leaves out has a copy at each of two nodes, and both lose their disks in turn. Between the two losses, the first node publishes 120 wanted orders, one each second. The command is then stopped with SIGTERM and started again. It appends all 120 confirmed orders a second time, and the oldest 20 have no `repeat`. That showed in 3 of 3 runs, and all 3 controls passed, which have no prefix. With one wanted order in place of 120, it came again with `repeat`, in 2 of 2 runs.
+
+The command has two cursors. The subscriber's gets stubs, and so knows the first copy as superseded. When the second copy is lost, it tells `abandoned` of the first without moving. The cursor of `Place`, in src/commands/trade/subscribe/place.rs, admits only what was printed, so it has no record of that copy. It takes the same event for an ordinary abandonment, and steps the publisher's position back to before the lost disk. That position is saved, unless another wanted order of that publisher comes first. The next run reads everything again from there, and can mark only the orders of the last 100 seconds in which it was shown any.
+
+By the code, `pass_json` does the same for `--after` and after a crash. So does `Guide::read` for a bookmark with prefixes, if both events follow its last cursor.
+
+An abandonment that does not move the position should say so in its line, so that no cursor has to work that out. Or else a cursor should remember each `superseded` range by its numbers, whether or not it saw the orders. Moving the position up to each printed `final` is not enough, since an idle publisher has no further one.
