@@ -161,6 +161,7 @@ REFUSALS = [
         "over_rate",
         "disk",
         "barred",
+        "old_id",
     ],
 ]
 ARRIVALS = ["on_time", "late", "repaired", "replayed"]
@@ -215,8 +216,12 @@ def decode(kind, b):
         return "order", publisher, sequence, id_.hex(), b[43:], instant, arrived, ARRIVALS[arrival]
     if kind in (0x20, 0x21):
         return ("accepted", "confirmed")[kind - 0x20], b[:16].hex(), u("<Q", b, 16)[0]
-    if kind == 0x22:
+    if kind in (0x22, 0x26):
         return "refused", b[:16].hex(), REFUSALS[b[16]]
+    if kind == 0x10:
+        return "welcome", *u("<2xH", b)
+    if kind == 0x12:
+        return "heartbeat", *u("<Q", b)
     if kind == 0x11:
         return "health", REFUSALS[b[0]], *b[1:6]  # fairness, caught_up, cut_off, confirming, disk_ok
     if kind == 0x30:
@@ -231,11 +236,7 @@ def decode(kind, b):
         return "silent", *u("<HI", b)
     if kind == 0x38:
         return "key_replaced", *u("<HQI", b)
-    return (
-        {0x10: "welcome", 0x12: "heartbeat", 0x13: "invalid", 0x14: "closed", 0x15: "full", 0x32: "live"}.get(
-            kind, "unknown"
-        ),
-    )
+    return ({0x13: "invalid", 0x14: "closed", 0x15: "full", 0x32: "live"}.get(kind, "unknown"),)
 
 
 class Link:
@@ -251,6 +252,24 @@ class Link:
 
     def send(self, id_, data):
         self.socket.settimeout(10), self.socket.sendall(frame(2, bytes.fromhex(id_) + data))
+
+    def greeted(self):
+        """Waits for the node's id and time, which a retry needs. Call it before sending anything."""
+        if not (beat := self.wait(lambda it: it[0] == "heartbeat", 10)):
+            raise ConnectionError("silence")
+        self.node, self.lead_ns = self.seen[0][1], beat[1] - time.monotonic_ns()
+        self.seen.clear()
+        return self
+
+    def retry(self, id_, data, age_s):
+        """Sends an order again whose first attempt went to this node at most so long ago."""
+        self.say_retry(time.monotonic_ns() + self.lead_ns - int(age_s * 1e9)), self.send(id_, data)
+
+    def say_retry(self, first_sent_ns):
+        (
+            self.socket.settimeout(10),
+            self.socket.sendall(frame(0x0C, struct.pack("<HQ", self.node, first_sent_ns))),
+        )
 
     def read(self, timeout):
         """The messages of one read. Raises OSError once the node has gone."""
@@ -298,7 +317,7 @@ class WebLink(Link):
             "GET /v1/stream HTTP/1.1\r\nHost: localhost\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
         )
         upgrade += "Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n"
-        self.socket, self.input, answer = dial(n, upgrade.encode()), b"", b""
+        self.socket, self.input, self.seen, answer = dial(n, upgrade.encode()), b"", [], b""
         while not answer.endswith(b"\r\n\r\n"):
             if not (byte := self.socket.recv(1)):
                 raise ConnectionError("closed")
@@ -313,6 +332,9 @@ class WebLink(Link):
 
     def send(self, id_, data):
         self.write({"type": "publish", "id": id_, "base64": base64.b64encode(data).decode()})
+
+    def say_retry(self, first_sent_ns):
+        self.write({"type": "retry", "node": self.node, "first_sent_ns": first_sent_ns})
 
     def decode(self, text):
         return from_json(text)
@@ -332,6 +354,8 @@ class WebLink(Link):
 
 
 FIELDS = {
+    "welcome": "node",
+    "heartbeat": "time_ns",
     "accepted": "id sequence",
     "confirmed": "id sequence",
     "refused": "id reason",
@@ -349,6 +373,7 @@ FIELDS = {
 def from_json(text):
     """A message of the WebSocket or of `subscribe --json`, in the form that `decode` gives."""
     it = json.loads(text)
+    it["type"] = it["type"].removeprefix("retry_")
     it["data"] = base64.b64decode(it["base64"]) if "base64" in it else it.get("text", "").encode()
     return it["type"], *(it[field] for field in FIELDS.get(it["type"], "").split())
 

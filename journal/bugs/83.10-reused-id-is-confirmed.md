@@ -1,19 +1,13 @@
-# 83.10: A reused id is told `confirmed` (a limit)
+# 83.10: A reused id is told `confirmed`
 
-A model that read [an earlier account](../steady-clocks.md) found that it had no number.
+A model that read [an earlier account](../steady-clocks.md) found that it had no number. It was then called a limit. A model that audited the promises of 8faa7a69 showed it with two tokens and a lost disk, and found that the argument no longer held.
 
-**How it shows.** For 90 s after a node starts, an order that reuses an old id with the same bytes can be told `confirmed`, and not be published.
+**How it showed.** For 90 s after a node started, an order that reused an old id with the same bytes was told `confirmed`, and was not published. After a crash or a lost disk, that held for another token's order too.
 
-**Cause.** The node cannot tell it from a retry. The manual forbids such reuse.
+**Cause.** The node took any order with a known id and bytes for a retry, unless it knew that the id was old or another token's. After a start it often knows neither.
 
-**Why no fix is possible.** In one history, every node stops for a second, and their clocks are set an hour ahead. In another, they stop for an hour. After a reboot the nodes have the same disks and the same clocks in both, and get the same frame. The first is promised its number, and no promise may rest on the time of day.
+**Why it was called a limit.** In one history, every node stops for a second, and their clocks are set an hour ahead. In another, they stop for an hour. The nodes then have the same disks and clocks, and were said to get the same frame, which is owed its number in the first. But a retry has since learnt to say that it is one, so the frames differ.
 
-**The attempt.** [3.3](3.3-confirmed-but-never-published.md) built the other choice, and refused such an order by its batch's instant. That broke the promise, as bug 20.1, and was undone. `test_a_repeat_gets_its_number_though_the_node_restarts_with_its_clock_ahead` holds that side.
+**Fix.** An id from before the node's start, or whose sender is unknown, gives its number only to an order that says that it is a retry. Any other is refused as `old_id`, which the released libraries hear as unknown. The libraries now say so of every resend under a trader's own id. The ids from before a start no longer have ages. See [the decision](../a-retry-names-its-node.md).
 
-The answer is true of the tape: that id and those bytes are on it, under that number.
-
-**Test.** `an_id_from_before_a_long_stop_is_known_to_be_old` in `crates/proto/tests/venue/confirmations.rs` is expected to fail.
-
-## State
-
-A real attempt failed, and no fix is possible.
+**Tests.** `an_id_from_before_a_long_stop_is_known_to_be_old` in `crates/proto/tests/venue/confirmations.rs`, which was expected to fail. `only_a_retry_gets_the_number_of_an_order_whose_sender_is_unknown` in `crates/api/tests/server/senders.rs`. `test_a_retry_gets_the_tapes_number_through_a_restart_and_a_lost_disk` tries every client.

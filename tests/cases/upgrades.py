@@ -19,26 +19,27 @@ class Trader(threading.Thread):
 
     def __init__(self, n):
         super().__init__(daemon=True)
-        self.n, self.waiting, self.confirmed, self.is_offering = n, set(), {}, True
+        self.n, self.waiting, self.confirmed, self.is_offering = n, {}, {}, True
         self.start()
 
     def run(self):
         while True:
             with contextlib.suppress(OSError):
-                self.trade(Link(self.n), list(self.waiting))
+                self.trade(Link(self.n).greeted(), list(self.waiting))
             time.sleep(0.1)
 
     def trade(self, link, unsent):
         while True:
-            unsent += [new_id() for _ in range(6) if self.is_offering and len(self.waiting) < 2000]
-            self.waiting.update(unsent)
             for id_ in unsent:
+                link.retry(id_, id_.encode(), time.time() - self.waiting[id_])
+            for id_ in [new_id() for _ in range(6) if self.is_offering and len(self.waiting) < 2000]:
+                self.waiting[id_] = time.time()
                 link.send(id_, id_.encode())
             time.sleep(0.02)
             answers = link.read(0.001)
-            unsent = [it[1] for it in answers if it[0] == "refused"]
             for id_ in (it[1] for it in answers if it[0] == "confirmed"):
-                self.waiting.discard(id_), self.confirmed.setdefault(id_, time.time())
+                self.waiting.pop(id_, None), self.confirmed.setdefault(id_, time.time())
+            unsent = [it[1] for it in answers if it[0] == "refused" and it[1] in self.waiting]
 
 
 def run_as(program, n):

@@ -61,14 +61,15 @@ def wire_trader(note, r, n, rate, connect):
     sends too much."""
     link, heard, due, pending, done = None, 0, pace(r, rate), {}, collections.deque(maxlen=3000)
 
-    def send(id_, data, why):
-        note("send", n, id_, mark(data), why), link.send(id_, data)
+    def send(id_, data, why, born=None):
+        note("send", n, id_, mark(data), why)
+        link.send(id_, data) if born is None else link.retry(id_, data, now() - born)
 
     swept = 0
     while (pending or not is_set("quiet")) and not is_set("over") and not is_set(f"left{n}"):
         try:
             if not link:
-                link, heard = connect(n), now()
+                link, heard = connect(n).greeted(), now()
                 note("connected", n)
             for _ in range(0 if is_set("quiet") or len(pending) > 20000 else next(due)):
                 pending[id_ := new_id()] = {"data": body(r), "born": now(), "tries": 1, "out": True}
@@ -79,10 +80,11 @@ def wire_trader(note, r, n, rate, connect):
                     if now() > it["born"] + 70 or (not it["out"] and id_ < "3" and not is_set("quiet")):
                         note("outcome", n, id_, "unknown"), pending.pop(id_)
                     elif not it["out"]:
-                        it.update(out=True, tries=it["tries"] + 1), send(id_, it["data"], "retry")
+                        it.update(out=True, tries=it["tries"] + 1), send(id_, it["data"], "retry", it["born"])
                 if done and now() < (old := r.choice(done))[2] + 60 and not is_set("quiet"):
                     if r.random() < 0.8:
-                        send(old[0], old[1], "repeat")
+                        # Half do not say that they are retries. Those too must never get another number.
+                        send(old[0], old[1], "repeat", old[2] if old[0][-1] < "8" else None)
                     elif r.random() < 0.5:
                         done.remove(old), send(old[0], old[1][:4000] + b"!", "reuse")
                     else:

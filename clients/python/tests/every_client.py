@@ -42,8 +42,15 @@ class Client:
         """`node` is a node's number, or a list of endpoints."""
         return self.venue.unix(node) if isinstance(node, int) else ",".join(node)
 
-    def publish(self, node, text, id, retry=False, timeout_s=60, expires_in_s=None):
-        told = self.send(node, text=text, id=id, retry=retry, timeout_s=timeout_s, expires_in_s=expires_in_s)
+    def publish(self, node, text, id, retry=False, first_node=None, timeout_s=60, expires_in_s=None):
+        """A retry names `first_node` as the node that its first attempt went to."""
+        terms = {
+            "retry": retry,
+            "first_node": first_node,
+            "timeout_s": timeout_s,
+            "expires_in_s": expires_in_s,
+        }
+        told = self.send(node, text=text, id=id, **terms)
         return told["type"], None if told["type"] == "unknown" else told.get("sequence") or told["reason"]
 
     def read(self, node):
@@ -89,8 +96,9 @@ class Commands(Client):
         access = ["--credential-file", self.token_file, "--ca-file", self.ca_file] if self.token_file else []
         return lines_of(self.venue.binary, *words, "--json", "--api", self.api(node), *access)
 
-    def send(self, node, text, id, retry, timeout_s, expires_in_s):
+    def send(self, node, text, id, retry, first_node, timeout_s, expires_in_s):
         words = ["--retry" if retry else "--id", f"{id:x}", "--timeout", timeout_s]
+        words += [] if first_node is None else ["--node", first_node]
         [told] = self.run(
             node, "publish", text, *words, *(["--expires-in", expires_in_s] if expires_in_s else [])
         )
@@ -123,11 +131,14 @@ class Python(Client):
             assert re.search("forbidden|unauthorized", str(error))
             raise TurnedAway from error
 
-    def send(self, node, text, id, retry, **terms):
+    def send(self, node, text, id, retry, first_node, **terms):
         with self.open(evencast.Publisher, node) as publisher:
             try:
                 terms["retry_of" if retry else "id"] = id
-                return {"type": "confirmed", "sequence": publisher.publish(text.encode(), **terms)}
+                return {
+                    "type": "confirmed",
+                    "sequence": publisher.publish(text.encode(), node=first_node, **terms),
+                }
             except evencast.Expired as error:
                 return {"type": "expired", "sequence": error.sequence}
             except evencast.Refused as error:
@@ -176,7 +187,7 @@ class WebSocket(Client):
                 raise TurnedAway
             yield socket
 
-    def send(self, node, text, id, retry, timeout_s, expires_in_s):
+    def send(self, node, text, id, retry, first_node, timeout_s, expires_in_s):
         with self.stream(node) as socket:
             now_ns = hear(socket, "heartbeat")["time_ns"]
             terms = {"type": "terms", "retry": retry, "deadline_ns": now_ns + int(timeout_s * 1e9)}
@@ -185,11 +196,17 @@ class WebSocket(Client):
             while told.get("time_ns", 0) < terms["deadline_ns"]:
                 if told.get("reason") == "catching_up":
                     time.sleep(0.05)
+                    if retry:
+                        socket.send(json.dumps({"type": "retry", "node": first_node}))
                     socket.send(json.dumps(terms))
                     socket.send(json.dumps({"type": "publish", "id": f"{id:x}", "text": text}))
+                elif told["type"] == "retry_refused":
+                    break
                 elif told["type"] != "heartbeat":
                     return told
-                told = hear(socket, "confirmed", "expired", "unknown", "refused", "heartbeat")
+                told = hear(
+                    socket, "confirmed", "expired", "unknown", "refused", "retry_refused", "heartbeat"
+                )
         return {"type": "unknown"}
 
     def events(self, node):

@@ -53,11 +53,11 @@ def test_any_bytes_reach_every_node(venue: Venue) -> None:
 
 def test_refusals_are_typed_and_an_id_publishes_once(venue: Venue) -> None:
     with Publisher(venue.unix(0)) as publisher, Subscriber(venue.unix(1)) as subscriber:
-        sequence = publisher.publish(b"buy", retry_of=7)
+        sequence = publisher.publish(b"buy", retry_of=7, node=publisher.node)
         assert publisher.publish(b"buy", retry_of=7) == sequence
         for data, reason in (b"sell", Refusal.ID_REUSED), (bytes(4097), Refusal.TOO_LARGE):
             with pytest.raises(evencast.Refused) as refused:
-                publisher.publish(data, retry_of=7)
+                publisher.publish(data, retry_of=7, node=publisher.node)
             assert refused.value.reason is reason
         publish(publisher, b"last")
         assert [order.data for order in take(subscriber, 2)] == [b"buy", b"last"]

@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 from itertools import takewhile
 
 import pytest
-from every_client import KINDS, TurnedAway
+from every_client import KINDS, Commands, TurnedAway, WebSocket
 from secure import Secure, wait_until
 from test_other_interfaces import hear, stream
 from venue import Venue, spare_address
@@ -49,6 +49,35 @@ def test_a_retry_gets_the_tapes_number_through_a_restart_and_a_lost_disk(venue):
                 venue.wipe(0)
             start_again(venue, 0)
         assert each(clients, lambda it, name, id: it.publish(0, name, id, retry=True)) == first
+        if fault:
+            # A library knows that its order is new. Any other client may be sending one again.
+            for id, it in enumerate(clients, 1):
+                told = ("unknown", None) if isinstance(it, WebSocket) else ("refused", "old_id")
+                assert it.publish(0, type(it).__name__, id) == told
+    assert taped(venue) == first
+
+
+def node_id(venue, node):
+    with Publisher(venue.unix(node)) as publisher:
+        return publisher.node
+
+
+def test_a_retry_at_another_node_is_never_published(venue):
+    clients, home = [it(venue) for it in KINDS], node_id(venue, 0)
+    first = each(clients, lambda it, name, id: it.publish(0, name, id))
+    for named in None, home:
+        told = each(
+            clients, lambda it, name, id, named=named: it.publish(1, name, id, retry=True, first_node=named)
+        )
+        assert set(told.values()) == {("unknown", None)}
+    with Publisher(venue.unix(0)) as publisher:
+        drawn = publisher.submit(b"drawn")
+        first["drawn"] = "confirmed", drawn.confirmed()
+    # The first attempt under this id never came. A process that knows only the id has its node publish it.
+    lost = drawn.id ^ 1 << 127
+    for text, id in ("drawn", drawn.id), ("lost", lost):
+        assert Commands(venue).publish(1, text, id, retry=True) == ("unknown", None)
+    first["lost"] = Commands(venue).publish(0, "lost", lost, retry=True)
     assert taped(venue) == first
 
 
@@ -156,7 +185,9 @@ def test_a_subscriber_ends_with_the_tapes_orders_once_each_after_a_failover_and_
             accept(socket, "f4", "after the failover")
         read_up_to("after the failover", 2)
         start_again(venue, 0)
-        told = each(clients, lambda it, name, id: it.publish(0, name, id, retry=True))
+        told = each(
+            clients, lambda it, name, id: it.publish(0, name, id, retry=True, first_node=node_id(venue, 0))
+        )
         tape = taped(venue)
         read_up_to("end", 3)
 

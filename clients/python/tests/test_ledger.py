@@ -4,9 +4,9 @@ import struct
 
 import pytest
 
-from evencast import Heartbeat, OutcomeUnknown, Pending, Refusal, Refused
+from evencast import Heartbeat, NotSent, OutcomeUnknown, Pending, Refusal, Refused
 from evencast._ledger import Ledger
-from evencast._publisher import _age_s, new_id
+from evencast._publisher import _age_s, _id_of, new_id
 from evencast._wire import Acknowledgement, Refusing, Time, Unknown, ask_time, retry
 
 NODE_NS = 7 * 10**12
@@ -33,9 +33,13 @@ class Desk:
     def sent(self) -> list[tuple[int, bool]]:
         """Each id, and whether it follows the one before."""
         frames, self.first_sent_ns = self.ledger.take_frames(self.now), None
-        while (at := frames.find(retry(0)[:5])) >= 0:
+        self.first_node = None
+        while (at := frames.find(retry(0, None)[:5])) >= 0:
             [self.first_sent_ns] = struct.unpack_from("<5xQ", frames, at)
             frames = frames[:at] + frames[at + 13 :]
+        while (at := frames.find(retry(0, 0)[:5])) >= 0:
+            self.first_node, self.first_sent_ns = struct.unpack_from("<5xHQ", frames, at)
+            frames = frames[:at] + frames[at + 15 :]
         orders = list(struct.iter_unpack("<5xQ?x5x16s3x", frames))
         self.deadline_ns = orders[-1][0] if orders else 0
         return [(int.from_bytes(id), follows) for _, follows, id in orders]
@@ -265,3 +269,33 @@ def test_a_backlog_gets_through_to_a_far_node() -> None:
             if orders[flying[0][0]]._deadline > desk.now + 0.295:
                 return
     pytest.fail("each try began with an order that came too late")
+
+
+def test_a_resend_under_a_traders_own_id_says_that_it_is_one_and_names_its_node() -> None:
+    desk = Desk()
+    order = desk.add(1)
+    desk.sent()
+    assert (order._is_retry, desk.first_node) == (False, None)
+    desk.connect(1)
+    desk.sent()
+    assert (order._is_retry, desk.first_node) == (True, 1)
+
+
+def test_a_retry_names_a_node_only_if_its_first_attempt_went_there() -> None:
+    desk = Desk()
+    desk.add(1)
+    for id, named in (1, 1), (2, None), (2, None):
+        desk.sent()
+        desk.wait(2)
+        desk.add(id, is_retry=True)
+        assert (len(desk.sent()), desk.first_node) == (1, named)
+
+
+def test_an_order_is_sent_to_no_other_node_than_its_id_names() -> None:
+    desk = Desk()
+    before, after = (Pending(_id_of(it << 8, 0, 1), b"buy", False, 0, 1, node=1) for it in (1, 2))
+    desk.ledger.add(before)
+    assert desk.connect(2)
+    desk.ledger.add(after)
+    assert all(isinstance(it._error, NotSent) for it in (before, after))
+    assert desk.sent() == []

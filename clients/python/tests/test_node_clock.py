@@ -11,7 +11,7 @@ import pytest
 from stand_in import frame, stand_in
 from venue import PATIENCE_S, ROOT, Venue
 
-from evencast import Arrival, Heartbeat, Live, Order, Publisher, Refusal, Subscriber, _wire
+from evencast import Arrival, Heartbeat, Live, Order, Publisher, Refusal, Refused, Subscriber, _wire
 from evencast._connection import Connection, Target
 from evencast._node_clock import NodeClock
 
@@ -248,4 +248,6 @@ def test_a_repeat_gets_its_number_though_the_node_restarts_with_its_clock_ahead(
         venue.start(0)
         venue.await_ready(0)
         with Publisher(venue.unix(0), silence_limit_s=PATIENCE_S) as publisher:
-            assert publisher.publish(b"buy", id=1) == first
+            assert publisher.publish(b"buy", retry_of=1) == first
+            with pytest.raises(Refused, match="old_id"):
+                publisher.publish(b"buy", id=1)

@@ -99,7 +99,7 @@ def together(
 def read_tape(venue: Venue) -> list[bytes]:
     """Ends the orders with one more, and returns those before it. A writer's empty ones are left out."""
     with evencast.Publisher(venue.unix(2)) as last:
-        last.publish(END.encode(), retry_of=random.getrandbits(128))
+        last.publish(END.encode(), retry_of=random.getrandbits(128), age_s=0, node=last.node)
     with evencast.Tape(venue.unix(1), start=0) as tape:
         orders = (order.data for block in tape for order in block.orders if order.data and not order.void)
         return list(takewhile(END.encode().__ne__, orders))

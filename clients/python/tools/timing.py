@@ -141,7 +141,7 @@ def time_nodes(interface: str, through: str, subscribers: int, file: Path, order
             before_s = cpu_seconds(pid)
             sent = publish(publisher, endpoint[publisher_kind](0), file)
             with evencast.Publisher(venue.unix(0)) as last:
-                last.publish(END.encode(), retry_of=random.getrandbits(128))
+                last.publish(END.encode(), retry_of=random.getrandbits(128), age_s=0, node=last.node)
             return describe(sent, tally_of(readers), orders, subscribers, cpu_seconds(pid) - before_s)
 
 

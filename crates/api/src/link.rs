@@ -49,6 +49,8 @@ pub struct Link {
 /// Tells a new order's number from an earlier attempt's.
 struct Numbering {
     me: NodeId,
+    /// The first new order's since this start.
+    first: Option<u64>,
     /// After the last new order's.
     next: Option<u64>,
 }
@@ -59,7 +61,7 @@ impl Numbering {
         let is_past_log = || log.last(self.me).is_none_or(|it| it.header().end().0 <= sequence);
         let is_new = Some(sequence) == self.next || Some(sequence) > self.next && is_past_log();
         if is_new {
-            self.next = Some(sequence + 1);
+            (self.first, self.next) = (self.first.or(Some(sequence)), Some(sequence + 1));
         }
         is_new
     }
@@ -87,7 +89,7 @@ impl Link {
             precedence,
             answers,
             marks,
-            numbering: Numbering { me, next: None },
+            numbering: Numbering { me, first: None, next: None },
             senders,
             has_news: false,
             is_moved: false,
@@ -162,6 +164,8 @@ impl Link {
                 || expires.is_some_and(|moment| moment < clock::mono())
                 // A writer's order must take its turn all the same.
                 || terms.conditions.writer.is_none() && terms.conditions.expires.is_some_and(|time| time < (self.clock)().wall);
+            // The number of the earlier order that it is refused for.
+            let mut earlier = None;
             let mut outcome = if terms.follows && submission.was_refused.load(Relaxed) {
                 Err(Refusal::OutOfTurn)
             } else {
@@ -172,9 +176,13 @@ impl Link {
                 };
                 let outcome = submission.order.as_ref().map_err(|&it| it).and_then(|order| {
                     match submit(id, order, errand) {
-                        // A library never makes an id twice, and it may only seem old to a clock that is wrong.
-                        Err(Refusal::OldId) if tells_its_age(id) => {
-                            submit(id, order, Errand { is_retry: true, ..errand })
+                        Err(Refusal::OldId) if !errand.is_retry => {
+                            let sequence =
+                                submit(id, order, Errand { is_retry: true, only_asks: true, ..errand })
+                                    .or(Err(Refusal::OldId))?;
+                            // A library never makes an id twice, so its second use is a retry.
+                            earlier = (!tells_its_age(id)).then_some(sequence);
+                            earlier.map_or(Ok(sequence), |_| Err(Refusal::OldId))
                         }
                         outcome => outcome,
                     }
@@ -205,9 +213,13 @@ impl Link {
                 if is_new {
                     self.senders.handle_new(sequence, sender);
                 } else if sender.is_some_and(|it| !self.senders.may_have_sent(it, sequence, terms.is_retry)) {
-                    outcome = Err(Refusal::OldId);
+                    (outcome, earlier) = (Err(Refusal::OldId), Some(sequence));
                 }
             }
+            let may_repeat = earlier.filter(|&sequence| {
+                self.numbering.first.is_none_or(|first| sequence < first)
+                    && sender.is_none_or(|it| self.senders.may_have_sent(it, sequence, true))
+            });
             was_refused.store(outcome.is_err(), Relaxed);
             // A new order has nothing to be told until it is accepted, which wakes the server anyway.
             self.has_news |= !outcome.is_ok_and(|sequence| sequence >= self.marks.accepted);
@@ -216,6 +228,7 @@ impl Link {
                 id,
                 outcome,
                 has_said_retry,
+                may_repeat,
                 is_new,
                 conditions: terms.conditions,
             });

@@ -66,6 +66,8 @@ pub(crate) struct Answer {
     pub id: OrderId,
     pub outcome: Result<u64, Refusal>,
     pub has_said_retry: bool,
+    /// It is refused, but may be a retry that does not say so, of the order from before this start with this number.
+    pub may_repeat: Option<u64>,
     /// This attempt has published it, with these conditions.
     pub is_new: bool,
     pub conditions: Conditions,

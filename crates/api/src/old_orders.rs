@@ -31,8 +31,16 @@ pub enum Finding {
     /// A writer has used its id.
     Writers,
     Absent,
-    /// It is not in the log, but it may have been in a part that is gone.
+    /// It is not in the log, but it may have been in a part that is gone, or have gone to another node.
     Unsure,
+}
+
+/// What a retry says of its first attempt.
+#[derive(Clone, Copy)]
+pub struct FirstAttempt {
+    /// How long ago it was at most.
+    pub age: Option<Duration>,
+    pub node: Option<NodeId>,
 }
 
 struct Retry {
@@ -78,9 +86,28 @@ impl OldOrders {
         self.opened.get_or_insert(now);
     }
 
-    /// `age` is how long ago the client says that it first sent the order. A retry whose age neither that nor its id
-    /// tells may be as old as the venue.
+    /// No node can rule out that another holds the first attempt, which it may have sent to nobody yet. So a retry
+    /// is absent only at the node that it names.
     pub fn look_up(
+        &mut self,
+        clocks: (Instant, WallTime),
+        id: OrderId,
+        order: &[u8],
+        FirstAttempt { age, node }: FirstAttempt,
+    ) -> Finding {
+        let is_here = node == Some(self.me);
+        // The core knows every order that is so young, so a resend after a lost connection waits for no search.
+        if is_here && age.is_some_and(|it| it + CLOCK_LEAD < ID_MEMORY) {
+            return Finding::Absent;
+        }
+        match self.look_up_in_log(clocks, id, order, age) {
+            Finding::Absent if !is_here => Finding::Unsure,
+            finding => finding,
+        }
+    }
+
+    /// A retry whose age neither `age` nor its id tells may be as old as the venue.
+    fn look_up_in_log(
         &mut self,
         (now, wall): (Instant, WallTime),
         id: OrderId,
@@ -215,10 +242,10 @@ mod tests {
         let (mut old, now) = (OldOrders::new(log.reader(), me), opened + seconds(at_retry - at_opening));
         old.handle_open(opened);
         let age = (says_age && made_at(id).is_none()).then_some(seconds(at_retry));
-        old.look_up((now, made + seconds(at_retry)), id, b"buy", age);
+        old.look_up_in_log((now, made + seconds(at_retry)), id, b"buy", age);
         old.is_search_wanted = true;
         while old.take_turn(now) {}
-        old.look_up((now, made + seconds(at_retry)), id, b"buy", age)
+        old.look_up_in_log((now, made + seconds(at_retry)), id, b"buy", age)
     }
 
     #[test]
@@ -272,7 +299,7 @@ mod tests {
         let mut old = OldOrders::new(log.reader(), me);
         old.handle_open(now);
         let look_up = |old: &mut OldOrders| {
-            [0, 1, 7].map(|id| old.look_up((now, WallTime::ZERO), OrderId(id), b"order", None))
+            [0, 1, 7].map(|id| old.look_up_in_log((now, WallTime::ZERO), OrderId(id), b"order", None))
         };
         look_up(&mut old);
         old.is_search_wanted = true;
@@ -282,7 +309,7 @@ mod tests {
         // A search that takes long still counts, but not for an order that was published meanwhile.
         let later = now + 10 * FINDING_LIFE;
         let look_up = |old: &mut OldOrders, now| {
-            [8, 9].map(|id| old.look_up((now, WallTime::ZERO), OrderId(id), b"order", None))
+            [8, 9].map(|id| old.look_up_in_log((now, WallTime::ZERO), OrderId(id), b"order", None))
         };
         look_up(&mut old, now);
         let sought = old.retries.iter().map(|(&id, retry)| (id, retry.bytes)).collect();
@@ -290,13 +317,14 @@ mod tests {
         old.handle_answer(&Answer {
             is_new: true,
             has_said_retry: true,
+            may_repeat: None,
             conditions: Default::default(),
             connection: 0,
             id: OrderId(9),
             outcome: Ok(101),
         });
         old.handle_tick(later);
-        old.look_up((later, WallTime::ZERO), OrderId(9), b"order", None);
+        old.look_up_in_log((later, WallTime::ZERO), OrderId(9), b"order", None);
         while old.take_turn(later) {}
         old.handle_tick(later);
         assert_eq!(look_up(&mut old, later), [Finding::Absent, Finding::Pending]);

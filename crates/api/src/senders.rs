@@ -10,7 +10,7 @@ use std::sync::mpsc::SyncSender;
 
 use crate::access::{Access, Sender};
 
-/// The oldest runs beyond these are forgotten. An order whose sender is unknown is anyone's to retry.
+/// The oldest runs beyond these are forgotten. An order whose sender is unknown is anyone's to retry, if they say so.
 const MOST_RUNS: usize = 1 << 20;
 
 /// One sender has sent all the orders numbered `first..end` that have ids of their traders' own.
@@ -58,7 +58,7 @@ impl Senders {
     /// renewed under another name, so an order that says that it is a retry can take over from it.
     pub fn may_have_sent(&self, sender: Sender, sequence: u64, is_retry: bool) -> bool {
         let run = self.runs.range(..=sequence).next_back().map(|it| it.1).filter(|it| sequence < it.end);
-        run.is_none_or(|it| it.sender == sender || is_retry && !self.access.gate().admits(it.sender))
+        run.map_or(is_retry, |it| it.sender == sender || is_retry && !self.access.gate().admits(it.sender))
     }
 
     /// It never waits for the disk. While that hangs, the node takes no orders.

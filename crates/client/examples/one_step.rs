@@ -10,7 +10,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use evencast_client::{
-    Cursor, Event, OrderId, PublishError, Publisher, Start, Submission, Subscriber, Target, Trust,
+    Cursor, Event, NodeId, OrderId, PublishError, Publisher, Start, Submission, Subscriber, Target, Trust,
 };
 use serde::Deserialize;
 use serde_json::json;
@@ -22,6 +22,7 @@ enum Step {
         text: String,
         id: u64,
         retry: bool,
+        first_node: Option<NodeId>,
         timeout_s: f64,
         expires_in_s: Option<f64>,
     },
@@ -43,10 +44,11 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     }
     let target = nodes.into_iter().reduce(Target::or).expect("a split has a part");
     match serde_json::from_str(&argument(2)?)? {
-        Step::Publish { text, id, retry, timeout_s, expires_in_s } => {
+        Step::Publish { text, id, retry, first_node, timeout_s, expires_in_s } => {
             let (id, order) =
                 (OrderId(id.into()), Submission::new(text).with_timeout(Duration::from_secs_f64(timeout_s)));
             let order = if retry { order.retry_of(id) } else { order.with_id(id) };
+            let order = first_node.into_iter().fold(order, Submission::with_node);
             let order =
                 expires_in_s.into_iter().map(Duration::from_secs_f64).fold(order, Submission::expires_in);
             let publisher = Publisher::connect(target).await?;

@@ -24,6 +24,7 @@ mod kind {
     pub const WRITER: u8 = 0x09;
     pub const COPIES: u8 = 0x0a;
     pub const RETRY: u8 = 0x0b;
+    pub const RETRY_AT: u8 = 0x0c;
     pub const SELECT: u8 = 0x0e;
     pub const TAPE: u8 = 0x0f;
 
@@ -149,11 +150,16 @@ pub fn encode_request(request: &Request, out: &mut Vec<u8>) {
                 terms.conditions.encode(out);
             }
         }),
-        Request::Retry { first_sent } => frame(out, kind::RETRY, |out| {
-            if let Some(time) = first_sent {
-                out.put_u64_le(time.as_nanos());
-            }
-        }),
+        Request::Retry { first_sent, node } => {
+            frame(out, node.map_or(kind::RETRY, |_| kind::RETRY_AT), |out| {
+                if let Some(node) = node {
+                    out.put_u16_le(node.0);
+                }
+                if let Some(time) = first_sent {
+                    out.put_u64_le(time.as_nanos());
+                }
+            })
+        }
         Request::Publish { id, order } => frame(out, kind::PUBLISH, |out| {
             out.put_u128(id.0);
             out.put_slice(order);
@@ -190,7 +196,7 @@ pub fn encode_request(request: &Request, out: &mut Vec<u8>) {
 pub fn meant(frame: &[u8]) -> Meant {
     match frame.first() {
         Some(&kind::TERMS) => Meant::Terms,
-        Some(&kind::RETRY) => Meant::Retry,
+        Some(&(kind::RETRY | kind::RETRY_AT)) => Meant::Retry,
         Some(&kind::PUBLISH) => Meant::Publish,
         _ => Meant::Other,
     }
@@ -207,8 +213,14 @@ pub fn decode_request(mut frame: Bytes) -> Result<Request, DecodeError> {
             is_retry: get_code(body, &FLAGS)?,
             conditions: if body.is_empty() { Conditions::NONE } else { get_conditions(body)? },
         }),
-        kind::RETRY if body.is_empty() => Request::Retry { first_sent: None },
-        kind::RETRY => Request::Retry { first_sent: Some(WallTime::from_nanos(body.try_get_u64_le()?)) },
+        which @ (kind::RETRY | kind::RETRY_AT) => Request::Retry {
+            node: if which == kind::RETRY { None } else { Some(get_node(body)?) },
+            first_sent: if body.is_empty() {
+                None
+            } else {
+                Some(WallTime::from_nanos(body.try_get_u64_le()?))
+            },
+        },
         kind::PUBLISH => Request::Publish { id: get_id(body)?, order: std::mem::take(body) },
         kind::ASK_TIME => Request::AskTime { asked: WallTime::from_nanos(body.try_get_u64_le()?) },
         kind::HISTORY => {

@@ -32,7 +32,7 @@ pub enum DecodeError {
     )]
     Terms,
     #[error(
-        "`first_sent_ns` goes in a message of the type `retry`, which takes nothing else and comes before `publish`"
+        "`first_sent_ns` and `node` go in a message of the type `retry`, which takes nothing else and comes before `publish`"
     )]
     Retry,
     #[error(
@@ -64,6 +64,7 @@ struct Fields {
     deadline_ns: Option<WallTime>,
     expires_ns: Option<WallTime>,
     first_sent_ns: Option<WallTime>,
+    node: Option<NodeId>,
     since_ns: Option<WallTime>,
     prefixes: Option<Vec<String>>,
     writer: Option<Tag>,
@@ -182,7 +183,9 @@ pub fn decode_request(text: &str) -> Result<Request, DecodeError> {
     let conditions =
         Conditions { expires: fields.expires_ns, writer: fields.writer.map(Tag::checked).transpose()? };
     match fields {
-        Fields { first_sent_ns: Some(_), .. } if !matches!(fields.r#type, Type::Retry) => {
+        Fields { first_sent_ns: Some(_), .. } | Fields { node: Some(_), .. }
+            if !matches!(fields.r#type, Type::Retry) =>
+        {
             Err(DecodeError::Retry)
         }
         Fields {
@@ -232,7 +235,7 @@ pub fn decode_request(text: &str) -> Result<Request, DecodeError> {
         }
         Fields {
             r#type: Type::Retry, id: None, text: None, base64: None, from: None, cursor: None, ..
-        } => Ok(Request::Retry { first_sent: fields.first_sent_ns }),
+        } => Ok(Request::Retry { first_sent: fields.first_sent_ns, node: fields.node }),
         Fields { r#type: Type::Retry, .. } => Err(DecodeError::Retry),
         Fields { r#type: Type::Steady, .. } => Ok(Request::Steady),
         Fields { r#type: Type::Copies, cursor, .. } => {

@@ -57,8 +57,8 @@ pub use message::{
     VERSION, Welcome,
 };
 pub use publisher::{
-    Pending, PublishError, Published, Publisher, Submission, Writer, WriterEnd, WriterOptions, is_a_writers,
-    made_at, tells_its_age, writers_mark,
+    Pending, PublishError, Published, Publisher, Submission, Writer, WriterEnd, WriterOptions, first_node,
+    is_a_writers, made_at, tells_its_age, writers_mark,
 };
 pub use snapshot::{Attestation, Attestations, EngineName, RestoreError, Snapshot, SnapshotName};
 pub use subscriber::{Start, Subscriber};

@@ -31,6 +31,8 @@ pub enum Request {
         /// No later than the order's first attempt, by the clock that deadlines go by. Without it, or an id that tells
         /// its age, the order is published only if the node's log reaches back to its very first order.
         first_sent: Option<WallTime>,
+        /// The node that the first attempt went to, unless its id tells. No other node publishes the retry.
+        node: Option<NodeId>,
     },
     Publish {
         id: OrderId,

@@ -46,7 +46,10 @@ fn requests() -> impl Strategy<Value = Request> {
         any::<u64>().prop_map(|nanos| Request::AskTime { asked: WallTime::from_nanos(nanos) }),
         (".*", btree_map(any::<u16>().prop_map(NodeId), last, 0..20))
             .prop_map(|(venue, last)| Request::History(History { venue, last })),
-        any::<Option<u64>>().prop_map(|nanos| Request::Retry { first_sent: nanos.map(WallTime::from_nanos) }),
+        any::<(Option<u64>, Option<u16>)>().prop_map(|(nanos, node)| Request::Retry {
+            first_sent: nanos.map(WallTime::from_nanos),
+            node: node.map(NodeId)
+        }),
         Just(Request::Steady),
         positions.clone().prop_map(|unknown| Request::Copies { unknown }),
         proptest::option::of(positions).prop_map(|from| Request::Subscribe { from }),

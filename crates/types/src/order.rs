@@ -59,7 +59,9 @@ pub enum Refusal {
     Disk,
     #[error("the roster does not list this node's key, or the key has signed two versions of a batch")]
     Barred,
-    #[error("this order id is old, or another token's, so the node cannot tell a retry from a new order")]
+    #[error(
+        "this order id is old, or another token's or node's, so the node cannot tell a retry from a new order"
+    )]
     OldId,
     #[error("it came too late to be published")]
     Expired,

@@ -13,8 +13,8 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, bail, ensure};
 use evencast_client::json::parse_id;
 use evencast_client::{
-    MAX_ORDER_BYTES, OrderId, Pending, PublishError, Published, Publisher, Submission, Writer, WriterName,
-    WriterOptions,
+    MAX_ORDER_BYTES, NodeId, OrderId, Pending, PublishError, Published, Publisher, Submission, Writer,
+    WriterName, WriterOptions,
 };
 use serde_json::json;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -27,7 +27,7 @@ const EXAMPLES: &str = "\
 Examples:
   evencast publish 'buy 10 at 99'
   evencast publish --id 7f3a 'buy 10 at 99'       under an id of your own
-  evencast publish --retry 7f3a --age 40 'buy 10 at 99'   after an unknown outcome
+  evencast publish --retry 7f3a --age 40 --node 3 'buy 10 at 99'   after an unknown outcome
   evencast publish --rate 1000 < orders.txt       one order for each line
   ./quotes | evencast publish --writer maker --expires-in 0.3 --api unix:a.sock,unix:b.sock
 
@@ -65,6 +65,10 @@ pub struct Args {
     /// cannot find may end as unknown
     #[arg(long, value_name = "SECONDS", value_parser = seconds, requires = "retry", conflicts_with_all = ["id", "writer"])]
     age: Option<Duration>,
+    /// With an id of your own: the first attempt went to the node with this id, which `evencast status` shows. Without
+    /// it, a retry is only looked up, and never published
+    #[arg(long = "node", value_name = "ID", requires = "retry", conflicts_with_all = ["id", "writer"])]
+    first_node: Option<u16>,
     /// What to wait for
     #[arg(long, value_enum, default_value_t = Wait::Confirmed)]
     wait: Wait,
@@ -264,6 +268,9 @@ impl Args {
             };
             if let Some(age) = self.age {
                 submission = submission.with_age(age + (retry_deadline - self.timeout()).elapsed());
+            }
+            if let Some(node) = self.first_node {
+                submission = submission.with_node(NodeId(node));
             }
             if let Some(expiry) = self.expires_in {
                 submission = submission.expires_in(expiry.saturating_sub(age));

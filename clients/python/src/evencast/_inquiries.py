@@ -23,6 +23,7 @@ class _Question(Pending):
             wall=time.time(),
             timeout_s=order._deadline - now,
             age_s=SAFE_RETRY_AGE_S,
+            node=order._node,
         )
         self.order, self._answered = order, answered
 

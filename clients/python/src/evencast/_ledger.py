@@ -11,9 +11,9 @@ from zlib import crc32
 
 from . import _conditions, _wire
 from ._deadlines import Deadlines, widened
-from ._errors import EvencastError, Expired, OutcomeUnknown, Refused
+from ._errors import EvencastError, Expired, NotSent, OutcomeUnknown, Refused
 from ._events import Heartbeat, Refusal
-from ._pending import IN_FLIGHT, WAITING, Pending, given_up
+from ._pending import ACCEPTED, IN_FLIGHT, WAITING, Pending, first_node, given_up
 
 # A running node knows an id for this long. An older order is only asked after, and never published.
 SAFE_RETRY_AGE_S = 150.0
@@ -24,6 +24,7 @@ _CLOCK_LEAD_S = 1.0
 _DOUBTS_KEPT_S = 300.0
 _FIRST_USES_KEPT = 1 << 17
 NO_NODE_YET = -1
+_MISLED = "the endpoint now leads to another node"
 # No attempt can have published an order that is refused so.
 _FINAL = (Refusal.TOO_LARGE, Refusal.ID_REUSED)
 _OF_THE_ORDER = (*_FINAL, Refusal.OLD_ID, Refusal.EXPIRED)
@@ -34,6 +35,8 @@ class _Doubt:
     """An order that ended unknown. Only its node can know of it, and its connection may owe answers."""
 
     node: int
+    # Where its first attempt went, if that is known. A retry may have gone elsewhere.
+    first_node: int | None
     connection: int
     checksum: int
     submitted: float
@@ -80,9 +83,9 @@ class Ledger:
         self._skew_ns = 0
         self._safe_age_s = SAFE_RETRY_AGE_S
         self._doubts: OrderedDict[int, _Doubt] = OrderedDict()
-        # By id and checksum, when the orders under the trader's own ids were first sent. That is
+        # By id and checksum, when and where the orders under the trader's own ids were first sent. That is
         # by both clocks, since the monotonic one stops while a host is suspended.
-        self._first_uses: OrderedDict[int, tuple[float, float]] = OrderedDict()
+        self._first_uses: OrderedDict[int, tuple[float, float, int | None]] = OrderedDict()
         # Until when an order that ended as unknown may yet get a place on the tape, and the last such turn.
         self._strays_until, self._last_stray = -math.inf, 0
         self._margin_s = 0.0
@@ -105,12 +108,16 @@ class Ledger:
             for order in [order for order in self.open.values() if order._is_in_doubt]:
                 self._note_doubt(self._swept_at, order)
                 self.inquiries.append(self.open.pop(order.id))
+            for order in [order for order in self.open.values() if order._is_drawn_for_another_than(node)]:
+                self._finish(self._swept_at, order, NotSent(_MISLED))
             self._waiting = [(order._turn, order) for order in self.open.values()]
         self._node = node
 
     def add(self, order: Pending) -> None:
         if len(order._data) > _wire.MAX_ORDER_BYTES:
             return order._finish(Refused(Refusal.TOO_LARGE))
+        if order._node != self._node and order._is_drawn_for_another_than(self._node):
+            return order._finish(NotSent(_MISLED))
         if earlier := self.open.get(order.id):
             if earlier._data != order._data:
                 return order._finish(Refused(Refusal.ID_REUSED))
@@ -123,7 +130,7 @@ class Ledger:
             order._expires_in_s = order._stale_at() - order._submitted
         if order._is_retry and (first := self._first_uses.get(_key(order))) is not None:
             order._age_s = max(order._age_s, order._submitted - first[0], order._submitted_at - first[1])
-            order._knows_age = True
+            order._knows_age, order._node = True, first[2] if order._node is None else order._node
         if doubt := self._doubts.get(order.id):
             is_same = doubt.checksum == crc32(order._data)
             if doubt.node != self._node:
@@ -131,6 +138,7 @@ class Ledger:
                     OutcomeUnknown(order.id, None) if is_same else Refused(Refusal.ID_REUSED)
                 )
             order._is_in_doubt |= is_same
+            order._node = doubt.first_node if is_same and order._node is None else order._node
             order._is_retry |= is_same and not order._has_own_id
             order._age_s = max(order._age_s, order._submitted - doubt.submitted)
             self.must_reconnect |= not is_same and doubt.connection == self._connection
@@ -163,8 +171,10 @@ class Ledger:
                     conditions = _conditions.encode(expires_ns + self._skew_ns)
                     # Past its expiry, only an order that says that it is a retry is looked up.
                     order._is_retry |= order._is_in_doubt
-                if order._is_retry and order._knows_age and order._has_own_id:
-                    frames.append(_wire.retry(self._deadlines.at_node_ns(order._submitted - order._age_s)))
+                if order._is_retry:
+                    frames.append(_first_attempt_of(order, self._deadlines))
+                else:
+                    order._node = self._node
                 frames.append(
                     _wire.publish(
                         order.id, order._data, deadline_ns, run.is_begun, order._is_retry, conditions
@@ -206,7 +216,9 @@ class Ledger:
             if order:
                 self._handle_refusal(now, order, message.reason, self._run.ended_by)
         elif isinstance(message, _wire.Unknown) and (order := self.open.get(message.id)):
-            self._finish(now, order, order._failure())
+            # Said of an attempt that was not accepted, it comes before a refusal, which settles a new order.
+            if order._state is ACCEPTED:
+                self._finish(now, order, order._failure())
         elif isinstance(message, Heartbeat):
             self._deadlines = self._deadlines or Deadlines(now, message.time_ns)
             self._deadlines.handle_heartbeat(now, message.time_ns)
@@ -242,8 +254,10 @@ class Ledger:
         self._run, self._unanswered, self._deadlines, self.must_reconnect = _Run(), {}, None, False
         self._connection, self._skew_ns = self._connection + 1, 0
         for order in self.open.values():
-            order._is_in_doubt |= order._state is not WAITING
-            order._state = WAITING
+            if order._state is not WAITING:
+                # The node takes whatever it has under a library's id for this order, without being told.
+                order._is_retry |= order._has_own_id
+                order._state, order._is_in_doubt = WAITING, True
         self._waiting = [(order._turn, order) for order in self.open.values()]
 
     def sweep(self, now: float) -> None:
@@ -260,7 +274,7 @@ class Ledger:
                 self._strays_until = max(self._strays_until, order._submitted + order._expires_in_s)
                 self._last_stray = max(self._last_stray, order._turn)
         if order._has_own_id and order._knows_age and not order._is_unsent():
-            first = order._submitted - order._age_s, order._submitted_at - order._age_s
+            first = order._submitted - order._age_s, order._submitted_at - order._age_s, order._node
             self._first_uses.setdefault(_key(order), first)
             if len(self._first_uses) > _FIRST_USES_KEPT:
                 self._first_uses.popitem(last=False)
@@ -269,7 +283,7 @@ class Ledger:
 
     def _note_doubt(self, now: float, order: Pending) -> None:
         doubts, first = self._doubts, order._submitted - order._age_s
-        doubts[order.id] = _Doubt(self._node, self._connection, crc32(order._data), first, now)
+        doubts[order.id] = _Doubt(self._node, order._node, self._connection, crc32(order._data), first, now)
         doubts.move_to_end(order.id)
         while next(iter(doubts.values())).noted < now - _DOUBTS_KEPT_S:
             doubts.popitem(last=False)
@@ -278,6 +292,14 @@ class Ledger:
         """Until when the node may publish it."""
         stale_at, too_old_at = order._stale_at(), order._submitted + self._safe_age_s - order._age_s
         return stale_at if stale_at < too_old_at else too_old_at
+
+
+def _first_attempt_of(retry: Pending, deadlines: Deadlines) -> bytes:
+    """The frame that says what is known of it, and its id does not tell."""
+    states_age = retry._knows_age and retry._has_own_id
+    first_sent_ns = deadlines.at_node_ns(retry._submitted - retry._age_s) if states_age else None
+    node = None if retry._node == first_node(retry.id) else retry._node
+    return b"" if first_sent_ns is None and node is None else _wire.retry(first_sent_ns, node)
 
 
 def _key(order: Pending) -> int:

@@ -12,10 +12,23 @@ from ._events import Refusal
 
 # The last 32 bits of an id that a library chose. The 32 before them are the Unix seconds of its making.
 ID_TAG = 0xEC1D_7411
+# One that names its node has 56 random bits, `ec`, the seconds, `ec1e`, and the node in its last 16 bits.
+NAMING_TAG = 0xEC_0000_0000_EC1E_0000
+_NAMING_MASK = 0xFF_0000_0000_FFFF_0000
 # The id of a turn that only renews the lease.
 RENEWAL = 0xEC1D_7412_EC1D_7412
 # The last 40 bits of the id of a writer's order. The 24 before them are the writer's mark.
 MARKED = 0x13_EC1D_7412
+
+
+def first_node(id: int) -> int | None:
+    """The node that a library made the id for, if it tells. No other may publish a retry."""
+    return id & 0xFFFF if id & _NAMING_MASK == NAMING_TAG else None
+
+
+def tells_its_age(id: int) -> bool:
+    """False for an id that the trader chose."""
+    return id & _NAMING_MASK == NAMING_TAG or id & 0xFFFF_FFFF == ID_TAG
 
 
 def writers_mark(id: int) -> int:
@@ -66,6 +79,7 @@ class Pending:
         "_is_in_doubt",
         "_is_retry",
         "_knows_age",
+        "_node",
         "_process",
         "_refusal",
         "_sequence",
@@ -89,13 +103,16 @@ class Pending:
         wall: float = 0.0,
         expires_in_s: float = math.inf,
         process: int = 0,
+        node: int | None = None,
     ) -> None:
         self.id = id
         # The node whose sequence number it has.
         self.publisher: int | None = None
         self._data = data
         # The trader chose it, so it does not tell its age.
-        self._has_own_id = id & 0xFFFF_FFFF != ID_TAG
+        self._has_own_id = not tells_its_age(id)
+        # Where the first attempt went, if that is known. Until it is sent, the node that its id names.
+        self._node = node
         # Whatever the node has under this id is this order, however old that is.
         self._is_retry = is_retry
         # An attempt other than the one in flight may have published the order.
@@ -157,6 +174,10 @@ class Pending:
     def _is_unsent(self) -> bool:
         return self._state is WAITING and not self._is_in_doubt
 
+    def _is_drawn_for_another_than(self, node: int) -> bool:
+        """It must not be sent to `node`, since the node that its id names would publish a retry of it."""
+        return self._node not in (node, None) and self._node == first_node(self.id) and self._is_unsent()
+
     def _stale_at(self) -> float:
         expiry = self._submitted + self._expires_in_s
         return expiry if expiry < self._deadline else self._deadline
@@ -182,8 +203,7 @@ class Pending:
     def _accept(self, publisher: int, sequence: int) -> None:
         self.publisher = publisher
         self._sequence = sequence
-        # A library's id needs no such word, which after a lost disk would cost a search of the node's log.
-        self._state, self._is_retry = ACCEPTED, self._is_retry or self._has_own_id
+        self._state = ACCEPTED
         while self._gates:
             self._gates.pop().release()
         for twin in self._twins:

@@ -24,7 +24,7 @@ from ._errors import OutcomeUnknown, Rejected
 from ._events import Health
 from ._inquiries import Inquiries
 from ._ledger import NO_NODE_YET, Ledger
-from ._pending import ID_TAG, Pending, shut_gate
+from ._pending import ID_TAG, NAMING_TAG, Pending, first_node, shut_gate, tells_its_age
 from ._poll import READ, new_poll
 from ._tls import CaFile
 from ._turns import Turns
@@ -76,6 +76,7 @@ class Publisher:
     def _start(self, nodes: Nodes, link: Connection | None, ledger: Ledger | Turns, tick_s: float) -> None:
         self._nodes = nodes
         self._link: Connection | None = None
+        self._node: int | None = None
         # The node has taken an order on this connection.
         self._has_served = False
         self._askers: list[_Asker] = []
@@ -106,6 +107,11 @@ class Publisher:
         """The node's last word on its health. `None` while there is no connection."""
         return self._health
 
+    @property
+    def node(self) -> int | None:
+        """The id of the node that its one endpoint leads to. `None` if it has several."""
+        return self._node
+
     def wait_ready(self, timeout_s: float | None = None) -> bool:
         """Waits until the node takes orders. False if the timeout came first, or the publisher is closed."""
         self._check_process()
@@ -123,12 +129,19 @@ class Publisher:
         id: int | None = None,
         retry_of: int | None = None,
         age_s: float | None = None,
+        node: int | None = None,
         timeout_s: float = 30.0,
         expires_in_s: float | None = None,
     ) -> int:
         """Publishes an order, waits until it is confirmed, and returns its sequence number."""
         return self.submit(
-            data, id=id, retry_of=retry_of, age_s=age_s, timeout_s=timeout_s, expires_in_s=expires_in_s
+            data,
+            id=id,
+            retry_of=retry_of,
+            age_s=age_s,
+            node=node,
+            timeout_s=timeout_s,
+            expires_in_s=expires_in_s,
         ).confirmed()
 
     def submit(
@@ -138,6 +151,7 @@ class Publisher:
         id: int | None = None,
         retry_of: int | None = None,
         age_s: float | None = None,
+        node: int | None = None,
         timeout_s: float = 30.0,
         expires_in_s: float | None = None,
     ) -> Pending:
@@ -145,8 +159,9 @@ class Publisher:
 
         `id` is a 128-bit number that has never been submitted to this node, by default a new one.
         `retry_of` is the id of an earlier submission whose outcome is unknown, from the last 90 s. If that
-        id is your own, and another publisher first sent it, `age_s` says how long ago that was at most.
-        Without it, a retry that the node cannot find may end as unknown.
+        id is your own, and another publisher first sent it, `age_s` says how long ago that was at most,
+        and `node` is that publisher's `node`. Without them, a retry that the node cannot find ends as
+        unknown. No other node than the first ever publishes a retry.
         `timeout_s` is the wait for the outcome, 60 s at most. The node does not take the order any later.
         With `expires_in_s`, the order is void if its time on the tape is later than that. Allow for the
         venue's hold.
@@ -156,9 +171,12 @@ class Publisher:
             raise ValueError("give id or retry_of, not both")
         if age_s is not None and (retry_of is None or not age_s >= 0):
             raise ValueError("age_s goes with retry_of, and is not negative")
+        if node is not None and (retry_of is None or not 0 <= (node := operator.index(node)) < 1 << 16):
+            raise ValueError("node goes with retry_of, and is a node's id")
         now, wall = time.monotonic(), time.time()
         if retry_of is None:
-            id = self._id_for(id, wall)
+            is_drawn, id = id is None, self._id_for(id, wall)
+            node = first_node(id) if is_drawn else None
         else:
             age_s = _age_s(id := _checked_id(retry_of), age_s)
         timeout_s = float(timeout_s)
@@ -166,7 +184,9 @@ class Publisher:
             timeout_s = _MAX_TIMEOUT_S if timeout_s > 0 else 0.0
         data = data if type(data) is bytes else memoryview(data).tobytes()
         life_s = math.inf if expires_in_s is None else _checked_expiry(expires_in_s)
-        order = Pending(id, data, retry_of is not None, now, timeout_s, age_s, wall, life_s, self._process)
+        order = Pending(
+            id, data, retry_of is not None, now, timeout_s, age_s, wall, life_s, self._process, node
+        )
         if self._is_closing:
             raise order._failure("the publisher is closed")
         self._inbox.append(order)
@@ -207,7 +227,7 @@ class Publisher:
         self.close()
 
     def _id_for(self, chosen: int | None, wall: float) -> int:
-        return _id_of(self._random(), wall) if chosen is None else _checked_id(chosen)
+        return _id_of(self._random(), wall, self._node) if chosen is None else _checked_id(chosen)
 
     def _random(self) -> int:
         # Not `random`: a program that seeds it would repeat its ids, and its orders would pass for retries.
@@ -338,7 +358,7 @@ class Publisher:
     def _use(self, connection: Connection) -> None:
         connection.wake_on(self._bell.fileno())
         connection.output += steady()
-        self._link = connection
+        self._link, self._node = connection, None if self._nodes.has_others else connection.welcome.node
         self._wake()
 
     def _handle_loss(self, error: Exception) -> None:
@@ -381,8 +401,11 @@ def new_id() -> int:
     return _id_of(int.from_bytes(os.urandom(8)), time.time())
 
 
-def _id_of(random: int, wall: float) -> int:
-    return random << 64 | (int(wall) & 0xFFFF_FFFF) << 32 | ID_TAG
+def _id_of(random: int, wall: float, node: int | None = None) -> int:
+    seconds = (int(wall) & 0xFFFF_FFFF) << 32
+    return (
+        random << 64 | seconds | ID_TAG if node is None else random >> 8 << 72 | seconds | NAMING_TAG | node
+    )
 
 
 def _checked_id(given: int) -> int:
@@ -400,6 +423,6 @@ def _checked_expiry(expires_in_s: float) -> float:
 def _age_s(id: int, stated_s: float | None = None) -> float | None:
     """The greater of what the id tells and what the caller has said. `None` if neither does."""
     ages = [] if stated_s is None else [min(float(stated_s), _MAX_EXPIRY_S)]
-    if id % 2**32 == ID_TAG:
+    if tells_its_age(id):
         ages.append(max(0, int(time.time()) % 2**32 - (id >> 32) % 2**32))
     return max(ages, default=None)

@@ -31,7 +31,7 @@ _PREAMBLE = b"\xecEVC"
 _VERSION = 1
 
 _HELLO, _PUBLISH, _SUBSCRIBE_NOW, _SUBSCRIBE_FROM, _TERMS, _ASK_TIME, _HISTORY, _STEADY = range(0x01, 0x09)
-_COPIES, _RETRY = 0x0A, 0x0B
+_COPIES, _RETRY, _RETRY_AT = range(0x0A, 0x0D)
 _WELCOME, _HEALTH, _HEARTBEAT, _INVALID, _CLOSED, _FULL, _TIME, _DIVERGED, _SKEW = range(0x10, 0x19)
 _ACCEPTED, _CONFIRMED, _REFUSED, _EXPIRED, _FIRM, _UNKNOWN, _RETRY_REFUSED = range(0x20, 0x27)
 _SUBSCRIBED, _ORDER, _LIVE, _GAP, _RESTART, _ABANDONED, _FORK, _SILENT, _KEY_REPLACED = range(0x30, 0x39)
@@ -186,9 +186,10 @@ def turns_framer(head: bytes) -> Callable[[int, bytes, int, bool, int], bytes]:
     return frames
 
 
-def retry(first_sent_ns: int) -> bytes:
-    """Tells the age of the next order, whose id does not."""
-    return _frame(_RETRY, max(0, first_sent_ns).to_bytes(8, "little"))
+def retry(first_sent_ns: int | None, node: int | None) -> bytes:
+    """Tells when and where the next order was first sent, as far as its id does not."""
+    when = b"" if first_sent_ns is None else max(0, first_sent_ns).to_bytes(8, "little")
+    return _frame(_RETRY, when) if node is None else _frame(_RETRY_AT, node.to_bytes(2, "little") + when)
 
 
 def steady() -> bytes:

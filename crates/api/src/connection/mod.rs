@@ -327,11 +327,11 @@ impl Connection {
 
     pub fn handle_answers(&mut self, answers: &[Answer], context: &Context) {
         self.acks.unanswered -= answers.len();
-        for &Answer { id, outcome, is_new, has_said_retry, ref conditions, .. } in answers {
+        for answer @ &Answer { id, outcome, is_new, ref conditions, .. } in answers {
             let is_a_writers = conditions.writer.is_some();
             match outcome {
                 Ok(sequence) => self.acks.expect(Awaited { sequence, id, is_new, is_a_writers }),
-                Err(reason) => self.refuse(id, reason, has_said_retry, context),
+                Err(reason) => self.refuse(answer, reason, context),
             }
         }
     }

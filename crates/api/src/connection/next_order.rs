@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use evencast_client::Terms;
-use evencast_types::WallTime;
+use evencast_types::{NodeId, WallTime};
 
 /// A client's reckoning of the node's clock may be so far ahead. A time that is further ahead tells no age.
 const MOST_LEAD: Duration = Duration::from_secs(1);
@@ -14,6 +14,8 @@ pub struct NextOrder {
     /// A `retry` has come, so the client knows `retry_refused`.
     pub has_said_retry: bool,
     first_sent: Option<WallTime>,
+    /// Where the first attempt went.
+    pub first_node: Option<NodeId>,
 }
 
 impl NextOrder {
@@ -24,9 +26,15 @@ impl NextOrder {
         both.is_some()
     }
 
-    pub fn add_retry(&mut self, first_sent: Option<WallTime>) {
+    /// False if an earlier one has named another node. The order can then not be published.
+    pub fn add_retry(&mut self, first_sent: Option<WallTime>, node: Option<NodeId>) -> bool {
         (self.terms.is_retry, self.has_said_retry) = (true, true);
         self.first_sent = self.first_sent.into_iter().chain(first_sent).min();
+        let agrees = node.is_none_or(|it| it == *self.first_node.get_or_insert(it));
+        if !agrees {
+            self.add_terms(Terms::UNMEETABLE);
+        }
+        agrees
     }
 
     /// How long before `now` it was first sent, if the client has said so.

@@ -6,16 +6,18 @@ use std::time::Instant;
 
 use bytes::{Buf, Bytes};
 use evencast_client::binary::PREAMBLE;
-use evencast_client::{CloseReason, Event, Meant, Message, Positions, Request, Terms, VERSION, is_a_writers};
-use evencast_types::{MAX_ORDER_BYTES, OrderId, Refusal, Sequence};
+use evencast_client::{
+    CloseReason, Event, Meant, Message, Positions, Request, Terms, VERSION, first_node, is_a_writers,
+};
+use evencast_types::{MAX_ORDER_BYTES, NodeId, OrderId, Refusal, Roster, Sequence};
 
 use super::{Connection, Input, NextOrder, Phase};
 use crate::access::Reach;
 use crate::context::Context;
 use crate::guide::MOST_BOOKMARK_BYTES;
 use crate::http::{self, Route};
-use crate::mail::{Query, Question, SUBMISSIONS_PER_TURN, Submission};
-use crate::old_orders::Finding;
+use crate::mail::{Answer, Query, Question, SUBMISSIONS_PER_TURN, Submission};
+use crate::old_orders::{Finding, FirstAttempt};
 use crate::steady::SteadyClock;
 use crate::tape;
 use crate::wire::Incoming;
@@ -223,8 +225,13 @@ impl Connection {
                 self.has_sent_terms = true;
                 self.end_if_time_is_stale(context);
             }
-            (Incoming::Request(Request::Retry { first_sent }), _) => {
-                self.next_order.add_retry(first_sent);
+            (Incoming::Request(Request::Retry { first_sent, node }), _) => {
+                if !self.next_order.add_retry(first_sent, node) {
+                    self.reject(
+                        "an order has one first `node`, and an earlier `retry` named another",
+                        context,
+                    );
+                }
                 self.has_sent_terms = true;
                 self.end_if_time_is_stale(context);
             }
@@ -275,7 +282,7 @@ impl Connection {
                 match meant {
                     Meant::Terms => _ = self.next_order.add_terms(Terms::UNMEETABLE),
                     Meant::Retry => {
-                        self.next_order.add_retry(None);
+                        self.next_order.add_retry(None, None);
                         self.next_order.add_terms(Terms::UNMEETABLE);
                     }
                     Meant::Publish => (self.next_order, self.was_invalid) = (NextOrder::default(), true),
@@ -328,6 +335,9 @@ impl Connection {
         } else if is_a_writers(id) && terms.conditions.writer.is_none() {
             // Only the tape knows what became of the writer's order, which may have gone through any node.
             Err(Refusal::OldId)
+        } else if terms.is_retry && next.first_node.is_some_and(|it| it != context.welcome.node) {
+            // Only that node knows of the first attempt. What this one has under the id is another order.
+            Err(Refusal::OldId)
         } else if self.acks.open_orders() >= MAX_OPEN_ORDERS {
             Err(Refusal::Overloaded)
         } else if let Some((sender, rate)) = self.pass.sender.zip(self.pass.orders_per_s)
@@ -341,8 +351,14 @@ impl Connection {
         context.unanswered += 1;
         let finding = match &order {
             Ok(order) if terms.is_retry => {
-                let age = next.age(self.wire.time(context.clocks));
-                context.old_orders.look_up((context.now, context.clocks.wall), id, order, age)
+                let first = FirstAttempt {
+                    age: next.age(self.wire.time(context.clocks)),
+                    node: next
+                        .first_node
+                        .or(first_node(id))
+                        .or(only_member(&context.roster.load(), context.welcome.node)),
+                };
+                context.old_orders.look_up((context.now, context.clocks.wall), id, order, first)
             }
             _ => Finding::Absent,
         };
@@ -362,13 +378,18 @@ impl Connection {
         });
     }
 
-    pub(super) fn refuse(&mut self, id: OrderId, reason: Refusal, has_said_retry: bool, context: &Context) {
+    pub(super) fn refuse(&mut self, answer: &Answer, reason: Refusal, context: &Context) {
+        let Answer { id, has_said_retry, may_repeat, .. } = *answer;
         context.tally.orders_refused.add(1);
         // A binary client that knows no terms cannot decode `old_id`. It would take `id_reused` to mean that no
         // attempt was published, so it gets a refusal that speaks of this attempt alone.
         let is_known = reason != Refusal::OldId || self.has_sent_terms || self.wire.is_websocket();
         let reason = if is_known { reason } else { Refusal::Overloaded };
         if self.phase == Phase::Streaming {
+            // A client that resends without saying so must not take the refusal for the end of its order.
+            if let Some(sequence) = may_repeat.filter(|_| is_known) {
+                self.wire.send(&Message::Unknown { id, sequence });
+            }
             // Those two rule out every attempt.
             let may_count = has_said_retry && !matches!(reason, Refusal::TooLarge | Refusal::IdReused);
             self.wire.send(&if may_count {
@@ -440,6 +461,11 @@ impl Connection {
         let detail = detail[..detail.floor_char_boundary(MAX_DETAIL_BYTES)].into();
         self.wire.send(&Message::Invalid { detail });
     }
+}
+
+/// `me`, if the venue has never had another node for an order to go to.
+fn only_member(roster: &Roster, me: NodeId) -> Option<NodeId> {
+    roster.ids().iter().chain(roster.retired_ids()).all(|&it| it == me).then_some(me)
 }
 
 /// Whether a writer's firm is the node's own is checked once its reading is there.

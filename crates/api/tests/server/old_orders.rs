@@ -5,12 +5,13 @@ use std::time::Duration;
 use evencast_client::{OrderId, PublishError, Published, Publisher, Refusal, Submission};
 use evencast_proto::Store;
 use evencast_proto::batch::Batch;
-use evencast_types::Sequence;
+use evencast_types::{NodeId, Roster, Sequence};
 
 use crate::damage::{damage, mend};
 use crate::rig::{Chain, ME, Rig, handed_over, until};
 
 const ORDER: &[u8] = &[1; 4000];
+const OTHER: NodeId = NodeId(1);
 const OLD_ORDERS: u64 = 2000;
 
 /// The log holds orders whose ids are their numbers. The core knows as many others, and has confirmed them all.
@@ -110,4 +111,47 @@ async fn a_retry_gets_its_first_number_though_another_order_has_taken_its_id_sin
     for (order, outcome) in [(b"buy", Ok(0)), (b"new", Err(PublishError::Refused(Refusal::IdReused)))] {
         assert_eq!(publisher.submit(retry(1, order)).await.confirmed().await.map(|it| it.sequence), outcome);
     }
+}
+
+/// Its venue has had another node.
+fn among_others() -> Rig {
+    let mut rig = Rig::unix();
+    rig.settings.roster = Roster::clone(&rig.settings.roster).with_retired_ids(vec![OTHER]).into();
+    rig.restart();
+    rig
+}
+
+#[tokio::test]
+async fn a_retry_is_published_only_by_the_node_that_it_names() {
+    let rig = among_others();
+    let publisher = Publisher::connect(rig.target.clone()).await.unwrap();
+    let drawn = publisher.publish("first").await.unwrap().id;
+    assert_eq!(evencast_client::first_node(drawn), Some(ME));
+    let drawn_for = |node: NodeId| (drawn.0 ^ 1 << 127) & !0xffff | u128::from(node.0);
+    let elsewhere = [
+        retry(1, b"buy").with_age(Duration::ZERO),
+        retry(Submission::new("").id().0, b"buy"),
+        retry(2, b"buy").with_node(OTHER),
+        retry(drawn_for(OTHER), b"buy"),
+        retry(drawn.0, b"first").with_node(OTHER),
+    ];
+    for order in elsewhere {
+        let unknown = PublishError::Unknown { id: order.id(), last_refusal: Some(Refusal::OldId) };
+        assert_eq!(publisher.submit(order).await.confirmed().await, Err(unknown));
+    }
+    for (order, sequence) in [(retry(1, b"buy").with_node(ME), 1), (retry(drawn_for(ME), b"buy"), 2)] {
+        assert_eq!(publisher.submit(order).await.confirmed().await.map(|it| it.sequence), Ok(sequence));
+    }
+    // One that names no node still learns its number.
+    let stranger = Publisher::connect(rig.target.clone()).await.unwrap();
+    assert_eq!(stranger.submit(retry(1, b"buy")).await.confirmed().await.map(|it| it.sequence), Ok(1));
+}
+
+#[tokio::test]
+async fn a_young_retry_at_its_first_node_waits_for_no_search() {
+    let (rig, _) = with_a_long_past();
+    let publisher = Publisher::connect(rig.target.clone()).await.unwrap();
+    let order = retry(9_999, ORDER).with_node(ME).with_age(Duration::from_secs(60));
+    assert_eq!(publisher.submit(order).await.confirmed().await.map(|it| it.sequence), Ok(OLD_ORDERS));
+    assert_eq!(rig.core().submissions, 1);
 }

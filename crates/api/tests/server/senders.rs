@@ -86,12 +86,12 @@ async fn a_retry_is_known_under_a_renewed_token() {
 }
 
 #[tokio::test]
-async fn a_retry_is_known_after_an_upgrade_from_a_release_that_kept_no_senders() {
+async fn only_a_retry_gets_the_number_of_an_order_whose_sender_is_unknown() {
     let rig = after_alices_order().await;
     std::fs::remove_file(rig.directory.path().join("senders")).unwrap();
     rig.restart();
     assert_eq!(send(&rig, "b", Submission::new("sell").with_id(OrderId(2))).await, Ok(1));
-    assert_eq!([send(&rig, "a", first()).await, send(&rig, "a", retry()).await], [Ok(0); 2]);
+    assert_eq!([send(&rig, "b", first()).await, send(&rig, "a", retry()).await], [REFUSED, Ok(0)]);
 }
 
 #[tokio::test]

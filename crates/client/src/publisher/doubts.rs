@@ -12,8 +12,10 @@ const KEPT_FOR: Duration = Duration::from_secs(300);
 
 #[derive(Clone, Copy)]
 pub struct Doubt {
-    /// The only node that can know of it.
+    /// The node that it was last sent to.
     pub node: Option<NodeId>,
+    /// Where its first attempt went, if that is known. A retry may have gone elsewhere.
+    pub first_node: Option<NodeId>,
     /// Which of the publisher's connections may still bring answers to it.
     pub connection: u64,
     pub checksum: u32,

@@ -6,7 +6,7 @@ use evencast_types::{NodeId, Refusal, WallTime};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use tokio::time::Instant;
 
-use super::ids::tells_its_age;
+use super::ids::{first_node, tells_its_age};
 use super::submission::{Outcome, PublishError, Published, Submission};
 
 /// A running node knows an id for this long. An older order is only asked after, and never published.
@@ -99,6 +99,12 @@ impl PendingOrder {
         self.state == State::Waiting && !self.is_in_doubt
     }
 
+    /// It must not be sent to `node`, since the node that its id names would publish a retry of it.
+    pub fn is_drawn_for_another_than(&self, node: NodeId) -> bool {
+        let Submission { id, node: drawn_for, .. } = self.submission;
+        self.is_unsent() && drawn_for.is_some_and(|it| it != node && Some(it) == first_node(id))
+    }
+
     pub fn give_up_at(&self) -> Instant {
         if self.is_unsent() { self.before_expiry(self.deadline()) } else { self.deadline() }
     }
@@ -118,10 +124,16 @@ impl PendingOrder {
         }
     }
 
+    /// Its connection is lost, so it is sent again.
+    pub fn handle_disconnect(&mut self) {
+        if std::mem::replace(&mut self.state, State::Waiting) != State::Waiting {
+            self.is_in_doubt = true;
+            // The node takes whatever it has under a library's id for this order, without being told.
+            self.submission.is_retry |= !tells_its_age(self.submission.id);
+        }
+    }
+
     pub fn accept(&mut self, publisher: NodeId, sequence: u64) {
-        // From here on, whatever the node has under this id is this order, however old it thinks that is. The node
-        // knows that of a library's id, so after a lost disk such an order waits for no search of the log.
-        self.submission.is_retry |= !tells_its_age(self.submission.id);
         self.state = State::Accepted(sequence);
         for sender in self.waiters.iter_mut().filter_map(|waiter| waiter.on_accepted.take()) {
             let _ = sender.send(Ok(Published { id: self.submission.id, publisher, sequence }));

@@ -1,10 +1,10 @@
-//! When the orders under the trader's own ids were first sent, since those ids do not tell.
+//! When and where the orders under the trader's own ids were first sent, since those ids do not tell.
 
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry::Vacant;
 use std::time::Duration;
 
-use evencast_types::{OrderId, WallTime};
+use evencast_types::{NodeId, OrderId, WallTime};
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
@@ -22,6 +22,7 @@ struct Use {
     at: (Instant, WallTime),
     /// How long before it the first attempt was.
     age: Duration,
+    node: Option<NodeId>,
 }
 
 #[derive(Default)]
@@ -35,7 +36,11 @@ impl FirstUses {
         if let Some(key) = key(entry).filter(|_| !entry.is_unsent() && entry.knows_age)
             && let Vacant(slot) = self.times.entry(key)
         {
-            slot.insert(Use { at: (entry.submitted, entry.submitted_at), age: entry.age });
+            slot.insert(Use {
+                at: (entry.submitted, entry.submitted_at),
+                age: entry.age,
+                node: entry.submission.node,
+            });
             self.oldest_first.push_back(key);
         }
         if let Some(oldest) = self.oldest_first.pop_front_if(|_| self.times.len() > KEPT) {
@@ -43,10 +48,10 @@ impl FirstUses {
         }
     }
 
-    /// How long before a retry its first attempt was, if that is known.
-    pub fn age_of(&self, entry: &PendingOrder) -> Option<Duration> {
-        let Use { at, age } = self.times.get(&key(entry).filter(|_| entry.submission.is_retry)?)?;
-        Some(*age + (entry.submitted - at.0).max(entry.submitted_at - at.1))
+    /// How long before a retry its first attempt was, and where, if that is known.
+    pub fn of(&self, entry: &PendingOrder) -> Option<(Duration, Option<NodeId>)> {
+        let Use { at, age, node } = self.times.get(&key(entry).filter(|_| entry.submission.is_retry)?)?;
+        Some((*age + (entry.submitted - at.0).max(entry.submitted_at - at.1), *node))
     }
 }
 

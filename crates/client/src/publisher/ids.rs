@@ -1,11 +1,15 @@
 //! The ids that the libraries choose. Each tells when it was made, so that any process can see that a retry is too late.
+//! Most also tell the node that their order went to, which is the only one that may publish a retry.
 
 use std::time::Duration;
 
-use evencast_types::{OrderId, WallTime};
+use evencast_types::{NodeId, OrderId, WallTime};
 
 /// The last 32 bits of such an id. The 32 before them are Unix seconds, and the first 64 are random.
 const TAG: u32 = 0xec1d_7411;
+/// An id that names its node has 56 random bits, `ec`, the seconds, `ec1e`, and the node in its last 16 bits.
+const NAMING_TAG: u128 = 0xec_0000_0000_ec1e_0000;
+const NAMING_MASK: u128 = 0xff_0000_0000_ffff_0000;
 /// The id of a turn that only renews the lease. A writer with no mark ends its other ids with the same 64 bits.
 pub const RENEWAL: OrderId = OrderId(0xec1d_7412_ec1d_7412);
 /// The last 40 bits of the id of a writer's order. The 24 before them are the writer's mark.
@@ -38,9 +42,19 @@ pub fn new_id(now: WallTime) -> OrderId {
     OrderId(u128::from(rand::random::<u64>()) << 64 | u128::from(seconds(now)) << 32 | u128::from(TAG))
 }
 
+/// An id from [`new_id`], for an order that goes to no other node than this.
+pub fn naming(id: OrderId, node: NodeId) -> OrderId {
+    OrderId(id.0 & !(NAMING_MASK | 0xffff) | NAMING_TAG | u128::from(node.0))
+}
+
+/// The node that a library made the id for, if it tells.
+pub fn first_node(id: OrderId) -> Option<NodeId> {
+    (id.0 & NAMING_MASK == NAMING_TAG).then_some(NodeId(id.0 as u16))
+}
+
 /// False for an id that the trader chose.
 pub fn tells_its_age(id: OrderId) -> bool {
-    id.0 as u32 == TAG
+    id.0 as u32 == TAG || first_node(id).is_some()
 }
 
 /// The start of the second in which a library made the id, by its host's clock.

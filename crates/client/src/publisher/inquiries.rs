@@ -29,8 +29,9 @@ impl Inquiries {
     }
 
     pub fn settle(&self, entry: PendingOrder) {
-        let Submission { id, ref bytes, timeout, .. } = entry.submission;
-        let retry = Submission::new(bytes.clone()).retry_of(id).with_timeout(timeout);
+        let Submission { id, ref bytes, timeout, node, .. } = entry.submission;
+        let mut retry = Submission::new(bytes.clone()).retry_of(id).with_timeout(timeout);
+        retry.node = node;
         let mut answers: JoinSet<_> = self.0.iter().map(|node| Arc::clone(node).ask(retry.clone())).collect();
         tokio::spawn(async move {
             while let Ok(Some(answer)) = timeout_at(entry.deadline(), answers.join_next()).await {

@@ -12,7 +12,7 @@ use super::deadlines::NodeTime;
 use super::doubts::{Doubt, Doubts};
 use super::entry::{PendingOrder, SAFE_RETRY_AGE, State};
 use super::first_uses::FirstUses;
-use super::ids::tells_its_age;
+use super::ids::{first_node, tells_its_age};
 use super::margin::Margin;
 use super::spacing::{Spacing, is_held_up};
 use super::submission::{Outcome, PublishError, Published, Submission};
@@ -151,7 +151,13 @@ impl Ledger {
             self.doubts.insert(
                 now,
                 id,
-                Doubt { node: self.node, connection: self.connection, checksum, submitted },
+                Doubt {
+                    node: self.node,
+                    first_node: entry.submission.node,
+                    connection: self.connection,
+                    checksum,
+                    submitted,
+                },
             );
         }
         entry
@@ -200,6 +206,10 @@ impl Account for Ledger {
                 self.inquiries.push(entry);
             }
             self.node = Some(node);
+            let misled = self.entries.values().filter(|it| it.is_drawn_for_another_than(node));
+            for id in Vec::from_iter(misled.map(|it| it.submission.id)) {
+                self.finish(id, Err(PublishError::NotSent));
+            }
         }
     }
 
@@ -207,6 +217,9 @@ impl Account for Ledger {
         let (id, publisher) = (entry.submission.id, self.node.unwrap_or_default());
         if entry.submission.bytes.len() > MAX_ORDER_BYTES {
             return entry.finish(Err(PublishError::Refused(Refusal::TooLarge)));
+        }
+        if entry.is_drawn_for_another_than(publisher) {
+            return entry.fail();
         }
         if let Some(open) = self.entry(id) {
             if open.submission.bytes != entry.submission.bytes {
@@ -225,7 +238,8 @@ impl Account for Ledger {
             }
             entry.submission.expiry = Some(entry.before_expiry(entry.deadline()) - entry.submitted);
         }
-        if let Some(age) = self.first_uses.age_of(&entry) {
+        if let Some((age, node)) = self.first_uses.of(&entry) {
+            entry.submission.node = entry.submission.node.or(node);
             (entry.age, entry.knows_age) = (entry.age.max(age), true);
         }
         if let Some(doubt) = self.doubts.get(id) {
@@ -239,6 +253,7 @@ impl Account for Ledger {
                 }));
             }
             entry.is_in_doubt |= is_same;
+            entry.submission.node = entry.submission.node.or(doubt.first_node.filter(|_| is_same));
             entry.submission.is_retry |= is_same && tells_its_age(id);
             entry.age = entry.age.max(entry.submitted - doubt.submitted);
             self.must_reconnect |= !is_same && doubt.connection == self.connection;
@@ -292,8 +307,15 @@ impl Account for Ledger {
             let deadline = Some(if now < take_by { clock.at_node(take_by) } else { WallTime::ZERO });
             let conditions =
                 Conditions { expires: entry.expires().map(|at| clock.at_venue(at)), writer: None };
-            if is_retry && entry.knows_age && !tells_its_age(id) {
-                send(Request::Retry { first_sent: Some(clock.at_node(entry.submitted) - entry.age) });
+            if is_retry {
+                let states_age = entry.knows_age && !tells_its_age(id);
+                let first_sent = states_age.then(|| clock.at_node(entry.submitted) - entry.age);
+                let node = entry.submission.node.filter(|&it| Some(it) != first_node(id));
+                if first_sent.is_some() || node.is_some() {
+                    send(Request::Retry { first_sent, node });
+                }
+            } else {
+                entry.submission.node = self.node;
             }
             send(Request::Terms(Terms { deadline, follows: run.is_begun, is_retry, conditions }));
             send(Request::Publish { id, order: bytes.clone() });
@@ -335,7 +357,10 @@ impl Account for Ledger {
             Message::Confirmed { id, sequence } => self.finish(id, Ok(Published { id, publisher, sequence })),
             Message::Expired { id, sequence } => self.finish(id, Err(PublishError::Expired { sequence })),
             Message::Unknown { id, .. } => {
-                if let Some(&turn) = self.turns.get(&id) {
+                // Said of an attempt that was not accepted, it comes before a refusal, which settles a new order.
+                if let Some(&turn) = self.turns.get(&id)
+                    && matches!(self.entries[&turn].state, State::Accepted(_))
+                {
                     self.give_up(now, turn);
                 }
             }
@@ -351,7 +376,7 @@ impl Account for Ledger {
         (self.run, self.unanswered, self.time, self.must_reconnect) = Default::default();
         self.connection += 1;
         for (&turn, entry) in &mut self.entries {
-            entry.is_in_doubt |= std::mem::replace(&mut entry.state, State::Waiting) != State::Waiting;
+            entry.handle_disconnect();
             self.waiting.insert(turn);
         }
     }

@@ -31,7 +31,7 @@ use crate::node_clock::wall_clock;
 use crate::{Connection, Error, Event, Health, Message, Request, Target};
 use entry::{PendingOrder, Waiter};
 pub(crate) use ids::RENEWAL;
-pub use ids::{is_a_writers, made_at, tells_its_age, writers_mark};
+pub use ids::{first_node, is_a_writers, made_at, tells_its_age, writers_mark};
 use inquiries::Inquiries;
 use ledger::Ledger;
 use submission::Outcome;
@@ -81,6 +81,8 @@ pub struct Publisher {
     room: Arc<Semaphore>,
     writers_mark: Option<u32>,
     least_retry_age: Duration,
+    has_other_nodes: bool,
+    node: watch::Receiver<NodeId>,
     health: watch::Receiver<Option<Health>>,
     held_by: watch::Receiver<Option<Refusal>>,
     has_backlog: watch::Receiver<bool>,
@@ -108,6 +110,7 @@ impl Publisher {
         endpoints.settle(&welcome.venue);
         ledger.follow(welcome.node);
         ledger.handle_message(Instant::now(), &Message::Event(Event::Health(first_health)));
+        let (node_out, node) = watch::channel(welcome.node);
         let (entries, inbox) = mpsc::unbounded_channel();
         let (health_out, health) = watch::channel(Some(first_health));
         let (held_by_out, held_by) = watch::channel(None);
@@ -118,6 +121,7 @@ impl Publisher {
             connection: Some(with_steady_clock(connection)),
             has_served: false,
             inbox,
+            node: node_out,
             health: health_out,
             held_by: held_by_out,
             has_backlog: has_backlog_out,
@@ -129,6 +133,8 @@ impl Publisher {
         Ok(Self {
             entries,
             least_retry_age: Duration::ZERO,
+            has_other_nodes: target.has_others(),
+            node,
             writers_mark: A::IS_A_WRITERS.then(ids::new_mark),
             room: Arc::new(Semaphore::new(MAX_PENDING_ORDERS)),
             health,
@@ -149,6 +155,8 @@ impl Publisher {
             && !submission.is_id_chosen
         {
             submission.id = ids::new_writers_id(mark);
+        } else {
+            submission.settle_id(self.node());
         }
         let (id, now, wall) = (submission.id, Instant::now(), wall_clock());
         let age =
@@ -165,6 +173,11 @@ impl Publisher {
     /// for good, so a caller whose orders do not go stale calls this before each.
     pub async fn backlog_gone(&self) {
         let _ = self.has_backlog.clone().wait_for(|has_backlog| !has_backlog).await;
+    }
+
+    /// The node that its one endpoint leads to. `None` if it has several.
+    pub fn node(&self) -> Option<NodeId> {
+        (!self.has_other_nodes).then(|| *self.node.borrow())
     }
 
     /// The node's health as it changes. `None` while there is no connection.
@@ -244,6 +257,7 @@ struct Submitter<A> {
     /// The node has taken an order on this connection.
     has_served: bool,
     inbox: mpsc::UnboundedReceiver<PendingOrder>,
+    node: watch::Sender<NodeId>,
     health: watch::Sender<Option<Health>>,
     held_by: watch::Sender<Option<Refusal>>,
     has_backlog: watch::Sender<bool>,
@@ -328,6 +342,7 @@ impl<A: Account> Submitter<A> {
                 self.disconnect();
                 self.turned_away.send_if_modified(|told| told.take().is_some());
                 self.ledger.follow(welcome.node);
+                self.node.send_replace(welcome.node);
                 self.connection = Some(with_steady_clock(connection));
             }
             Err(error) if self.connection.is_none() => self.handle_turned_away(&error),

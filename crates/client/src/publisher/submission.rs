@@ -1,11 +1,12 @@
 //! An order to publish, and what can become of it.
 
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use evencast_types::{NodeId, OrderId, Refusal};
 
-use super::ids::new_id;
+use super::ids::{first_node, naming, new_id};
 use crate::node_clock::wall_clock;
 
 /// An order to publish.
@@ -19,7 +20,11 @@ pub struct Submission {
     pub(super) is_retry: bool,
     /// What the caller has said of a retry's first attempt.
     pub(super) age: Option<Duration>,
+    /// Where the first attempt went, if that is known. For an order that has yet to be sent, the node that its id names.
+    pub(super) node: Option<NodeId>,
     pub(super) is_id_chosen: bool,
+    /// The id that was drawn, once it has been submitted or read. Clones share it.
+    drawn: Arc<OnceLock<OrderId>>,
 }
 
 impl Submission {
@@ -38,13 +43,15 @@ impl Submission {
             spacing: Duration::ZERO,
             is_retry: false,
             age: None,
+            node: None,
             is_id_chosen: false,
+            drawn: Arc::default(),
         }
     }
 
     /// With an id that has never been submitted to this node. A writer takes none.
     pub fn with_id(self, id: OrderId) -> Self {
-        Self { id, is_retry: self.age.is_some(), is_id_chosen: true, ..self }
+        Self { id, is_retry: self.age.is_some() || self.node.is_some(), is_id_chosen: true, ..self }
     }
 
     /// With the id of an earlier submission whose outcome is unknown. If that one was published, this
@@ -58,6 +65,13 @@ impl Submission {
     /// caller's own that another publisher first sent ends as unknown, unless the node can rule out every attempt.
     pub fn with_age(self, age: Duration) -> Self {
         Self { age: Some(age.min(Self::MAX_EXPIRY)), is_retry: true, ..self }
+    }
+
+    /// Makes it a retry whose first attempt went to this node, as [`Publisher::node`](super::Publisher::node) told. No
+    /// other node publishes it. Without that, a retry that another publisher first sent is only looked up, unless that
+    /// publisher drew the id and had one endpoint.
+    pub fn with_node(self, node: NodeId) -> Self {
+        Self { node: Some(node), is_retry: true, ..self }
     }
 
     /// How long to wait for a connection and an answer. The node does not take the order any later. It is at most [`MAX_TIMEOUT`](Self::MAX_TIMEOUT).
@@ -77,9 +91,18 @@ impl Submission {
         Self { spacing, ..self }
     }
 
-    /// A writer gives the order another, which [`Pending::id`](super::Pending::id) tells.
+    /// A writer gives the order another, which [`Pending::id`](super::Pending::id) tells. An id that is read before its
+    /// order is submitted cannot name the node, so note that too, for [`with_node`](Self::with_node).
     pub fn id(&self) -> OrderId {
-        self.id
+        if self.is_id_chosen { self.id } else { *self.drawn.get_or_init(|| self.id) }
+    }
+
+    /// Has a drawn id name `node`, unless the caller knows the id already.
+    pub(super) fn settle_id(&mut self, node: Option<NodeId>) {
+        if !self.is_id_chosen {
+            self.id = *self.drawn.get_or_init(|| node.map_or(self.id, |it| naming(self.id, it)));
+            self.node = self.node.or(first_node(self.id).filter(|&it| Some(it) == node));
+        }
     }
 }
 

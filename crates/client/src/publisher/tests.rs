@@ -24,6 +24,7 @@ struct LedgerRig {
     /// The terms of the last order sent.
     terms: Terms,
     first_sent: Option<WallTime>,
+    first_node: Option<NodeId>,
 }
 
 impl LedgerRig {
@@ -34,6 +35,7 @@ impl LedgerRig {
             wall: WallTime::ZERO,
             terms: Terms::default(),
             first_sent: None,
+            first_node: None,
         };
         assert!(desk.connect(1));
         desk
@@ -71,9 +73,10 @@ impl LedgerRig {
     /// Each id, and whether it follows the one before.
     fn sent(&mut self) -> Vec<(u128, bool)> {
         let mut sent = Vec::new();
+        self.first_node = None;
         self.ledger.send_waiting(self.wall, self.now, |request| match request {
             Request::Terms(terms) => self.terms = terms,
-            Request::Retry { first_sent } => self.first_sent = first_sent,
+            Request::Retry { first_sent, node } => (self.first_sent, self.first_node) = (first_sent, node),
             Request::Publish { id, .. } => sent.push((id.0, self.terms.follows)),
             other => panic!("{other:?}"),
         });
@@ -384,4 +387,51 @@ fn with_several_nodes_it_leaves_one_only_once_its_orders_there_have_expired() {
     desk.now += SECOND / 4;
     desk.ledger.sweep(desk.now);
     assert!(desk.connect(2) && desk.sent().is_empty() && desk.ledger.take_inquiry().is_some());
+}
+
+#[test]
+fn a_resend_under_a_traders_own_id_says_that_it_is_one_and_names_its_node() {
+    let mut desk = LedgerRig::new(false);
+    let _outcome = desk.order(1);
+    desk.sent();
+    assert_eq!((desk.terms.is_retry, desk.first_node), (false, None));
+    desk.connect(1);
+    desk.sent();
+    assert_eq!((desk.terms.is_retry, desk.first_node), (true, Some(NodeId(1))));
+}
+
+#[test]
+fn a_retry_names_a_node_only_if_its_first_attempt_went_there() {
+    let mut desk = LedgerRig::new(false);
+    let _first = desk.order(1);
+    for (id, named) in [(1, Some(NodeId(1))), (2, None), (2, None)] {
+        desk.sent();
+        desk.pass(2 * SECOND);
+        let _retry = desk.retry(id, "buy");
+        assert_eq!((desk.sent().len(), desk.first_node), (1, named));
+    }
+}
+
+#[test]
+fn an_id_names_its_node_unless_its_caller_has_read_it_first() {
+    let (mut unread, mut read) = (Submission::new("buy"), Submission::new("buy"));
+    let (twin, known) = (unread.clone(), read.clone().id());
+    unread.settle_id(Some(NodeId(7)));
+    read.settle_id(Some(NodeId(7)));
+    assert_eq!((ids::first_node(unread.id), twin.id()), (Some(NodeId(7)), unread.id));
+    assert_eq!(ids::made_at(unread.id), ids::made_at(twin.id));
+    assert_eq!((read.id, ids::first_node(known)), (known, None));
+}
+
+#[test]
+fn an_order_is_sent_to_no_other_node_than_its_id_names() {
+    let (mut desk, [mut before, mut after]) = (LedgerRig::new(false), ["buy", "sell"].map(Submission::new));
+    before.settle_id(Some(NodeId(1)));
+    after.settle_id(Some(NodeId(1)));
+    let before = desk.add(before, Duration::ZERO);
+    assert!(desk.connect(2));
+    for mut outcome in [before, desk.add(after, Duration::ZERO)] {
+        assert_eq!(outcome.try_recv(), Ok(Err(PublishError::NotSent)));
+    }
+    assert_eq!(desk.sent(), []);
 }

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use evencast_types::{Instant, OrderId, Sequence};
+use evencast_types::{OrderId, Sequence};
 
 use crate::session::seal::first_word;
 
@@ -18,8 +18,6 @@ const MOST_CHUNKS_IN_FAMILY: usize = 32;
 #[derive(Clone, Copy)]
 pub(super) struct Known {
     pub sequence: Sequence,
-    /// From then on the id is old.
-    pub old_at: Instant,
     pub is_same_order: bool,
     pub is_writers: bool,
 }
@@ -31,13 +29,13 @@ pub(super) struct EarlierIds {
 }
 
 impl EarlierIds {
-    pub fn insert(&mut self, id: OrderId, order: &[u8], sequence: Sequence, old_at: Instant) {
+    pub fn insert(&mut self, id: OrderId, order: &[u8], sequence: Sequence) {
         let sum = checksum(order);
         match self.families.insert(id, sum) {
-            true => self.families.runs.push(sequence, old_at),
+            true => self.families.runs.push(sequence),
             false => {
                 self.indexed.insert(id, sum);
-                self.indexed.runs.push(sequence, old_at);
+                self.indexed.runs.push(sequence);
             }
         }
     }
@@ -60,31 +58,30 @@ impl EarlierIds {
     }
 }
 
-/// The number and the age of each slot of a table.
+/// The number of each slot of a table.
 #[derive(Default)]
 struct Runs {
     all: Vec<Run>,
     slots: u32,
 }
 
-/// Orders of one age whose numbers follow one another, as a batch's do.
+/// Orders whose numbers follow one another, as a batch's do.
 struct Run {
     first_slot: u32,
     first: Sequence,
-    old_at: Instant,
 }
 
 impl Runs {
-    fn push(&mut self, sequence: Sequence, old_at: Instant) {
-        if self.all.last().is_none_or(|run| (run.sequence(self.slots), run.old_at) != (sequence, old_at)) {
-            self.all.push(Run { first_slot: self.slots, first: sequence, old_at });
+    fn push(&mut self, sequence: Sequence) {
+        if self.all.last().is_none_or(|run| run.sequence(self.slots) != sequence) {
+            self.all.push(Run { first_slot: self.slots, first: sequence });
         }
         self.slots += 1;
     }
 
     fn known(&self, slot: u32, is_same_order: bool) -> Known {
         let run = &self.all[self.all.partition_point(|run| run.first_slot <= slot) - 1];
-        Known { sequence: run.sequence(slot), old_at: run.old_at, is_same_order, is_writers: false }
+        Known { sequence: run.sequence(slot), is_same_order, is_writers: false }
     }
 }
 
@@ -224,12 +221,7 @@ mod tests {
                 6..9 => in_second(number, number / 9000),
                 _ => in_second(rng.random(), 100 + number / 9000),
             };
-            ids.insert(
-                OrderId(id),
-                &number.to_le_bytes(),
-                Sequence(number),
-                Instant::from_nanos(number / 999),
-            );
+            ids.insert(OrderId(id), &number.to_le_bytes(), Sequence(number));
             last_uses.insert(id, number);
             used.push(id);
         }
@@ -239,7 +231,7 @@ mod tests {
             let (number, find) =
                 (last_uses[&id], |id, order: u64| ids.find(OrderId(id), &order.to_le_bytes()));
             let known = find(id, number).unwrap();
-            assert_eq!((known.sequence, known.old_at), (Sequence(number), Instant::from_nanos(number / 999)));
+            assert_eq!(known.sequence, Sequence(number));
             assert!(known.is_same_order && !find(id, number + 1).unwrap().is_same_order);
             assert!(find(id ^ 1 << 127, number).is_none());
         }

@@ -58,7 +58,7 @@ impl Past {
                     return ControlFlow::Break(());
                 }
                 orders += usize::from(batch.header().count.max(1));
-                self.remember(now.mono, last.insert(batch), aged);
+                self.remember(now.mono, last.insert(batch));
                 if orders < ORDERS_PER_TURN { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
             });
             self.reached = last.as_ref().map_or(self.reached, |last| last.receipt().place());
@@ -68,12 +68,11 @@ impl Past {
         Ok(true)
     }
 
-    pub fn remember(&mut self, now: Instant, batch: &Batch, aged: Sequence) {
-        let is_old = batch.header().end() <= aged;
+    pub fn remember(&mut self, now: Instant, batch: &Batch) {
         batch
             .orders()
             .filter(|it| it.conditions.writer.is_none())
-            .for_each(|it| self.ids.insert_earlier(now, is_old, it.id, it.bytes, it.sequence));
+            .for_each(|it| self.ids.insert_earlier(now, it.id, it.bytes, it.sequence));
     }
 }
 

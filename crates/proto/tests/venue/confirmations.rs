@@ -188,15 +188,15 @@ fn a_tape_that_makes_no_block_has_orders_refused_only_if_it_has_a_quorum() {
 }
 
 #[test]
-#[should_panic(expected = "limit 83.10")]
 fn an_id_from_before_a_long_stop_is_known_to_be_old() {
     let mut net = Net::new(4, 6).started();
-    net.submit(0, 1, b"cancel all").unwrap();
+    let first = net.submit(0, 1, b"cancel all").unwrap();
     net.run(ms(1000));
     (0..4).for_each(|node| net.kill(node));
     net.run(ms(200_000));
     (0..4).for_each(|node| net.start(node));
     net.wait_until_open();
     assert_eq!(net.submit(0, 1, b"other"), Err(Refusal::IdReused));
-    assert!(net.submit(0, 1, b"cancel all").is_err(), "limit 83.10");
+    assert_eq!(net.submit(0, 1, b"cancel all"), Err(Refusal::OldId));
+    assert_eq!(net.retry(0, 1, b"cancel all"), Ok(first));
 }

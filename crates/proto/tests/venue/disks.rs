@@ -145,15 +145,15 @@ fn a_publisher_opens_only_when_it_has_read_every_young_id() {
             net.core(0).store_mut().fails_reads = false;
         }
         net.wait_until_open();
-        assert!(orders.iter().all(|&(sequence, id)| net.submit(0, id, b"") == Ok(sequence)));
+        assert!(orders.iter().all(|&(sequence, id)| net.retry(0, id, b"") == Ok(sequence)));
     }
 }
 
-/// An id that is known to be old is refused, and any other gets its number.
-fn assert_knows_the_last_ids(net: &mut Net, numbers: &[Sequence], young_from: usize) {
+/// Each gives a retry its number, and has any other order refused.
+fn assert_knows_the_last_ids(net: &mut Net, numbers: &[Sequence]) {
     for (order, &number) in numbers.iter().enumerate().skip(5000) {
-        let expected = if order < young_from { Err(Refusal::OldId) } else { Ok(number) };
-        assert_eq!(net.submit(0, order as u128, b""), expected, "{order}");
+        assert_eq!(net.submit(0, order as u128, b""), Err(Refusal::OldId), "{order}");
+        assert_eq!(net.retry(0, order as u128, b""), Ok(number), "{order}");
     }
 }
 
@@ -178,7 +178,7 @@ fn a_start_reads_no_more_old_ids_than_a_running_node_keeps() {
     assert!(turns.iter().all(|&(first, last)| first.min(last) > numbers[4000]));
     let going_on = turns.iter().filter(|&&(first, last)| last.since(first) > 500);
     assert!(going_on.count() >= 4, "it reads in turns: {turns:?}");
-    assert_knows_the_last_ids(&mut net, &numbers, 9000);
+    assert_knows_the_last_ids(&mut net, &numbers);
 }
 
 #[test]
@@ -194,8 +194,8 @@ fn a_new_disk_leaves_unread_only_the_ids_that_two_thirds_of_its_peers_call_old()
         (1..=calling_old).for_each(|node| net.core(node).store_mut().aged = numbers[9000]);
         replace_disk(&mut net, 0);
         net.wait_until_open();
-        assert_knows_the_last_ids(&mut net, &numbers, if is_known { 0 } else { 9000 });
-        assert_eq!(net.submit(0, 4000, b"") == Ok(numbers[4000]), is_known);
+        assert_knows_the_last_ids(&mut net, &numbers);
+        assert_eq!(net.retry(0, 4000, b"") == Ok(numbers[4000]), is_known);
     }
 }
 

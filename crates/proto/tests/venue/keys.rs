@@ -39,7 +39,7 @@ fn a_member_with_a_new_key_and_an_empty_disk_recovers_its_chain_and_its_ids() {
     wipe(&mut net, 0);
     net.wait_until_open();
     assert!(net.core(0).counters().fetches_sent < 30);
-    assert_eq!(net.submit(0, orders[7].1, b""), Ok(orders[7].0));
+    assert_eq!(net.retry(0, orders[7].1, b""), Ok(orders[7].0));
     orders.extend(net.publish(0, 1, 10, ms(500)));
     net.assert_everyone_has(0, &orders);
 }

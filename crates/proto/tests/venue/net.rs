@@ -249,6 +249,11 @@ impl Net {
         outcome
     }
 
+    /// An order that says that it is a retry.
+    pub fn retry(&mut self, node: usize, order_id: u128, order: &[u8]) -> Result<Sequence, Refusal> {
+        self.core(node).recall(OrderId(order_id), order).unwrap_or_else(|| self.submit(node, order_id, order))
+    }
+
     /// Batches and forks.
     pub fn records(&self, node: usize) -> &[Record] {
         &self.nodes[node].core.as_ref().unwrap().store().shown

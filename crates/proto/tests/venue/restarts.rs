@@ -33,7 +33,7 @@ fn an_accepted_order_that_never_left_is_published_after_the_restart() {
     restart(&mut net, 0, usize::MAX);
     net.passes = Box::new(|_, _| true);
     net.wait_until_open();
-    assert_eq!(net.submit(0, 1, b"order"), Ok(sequence));
+    assert_eq!(net.retry(0, 1, b"order"), Ok(sequence));
     net.run(ms(500));
     assert!(net.core(0).confirmed() > sequence);
     net.assert_everyone_has(0, &[(sequence, 1)]);
@@ -55,7 +55,7 @@ fn a_start_that_sends_held_back_orders_gives_no_accepted_mark_until_it_has_read_
         }
     }
     assert!(net.core(0).accepted() > sequence);
-    assert_eq!(net.submit(0, 1, b"order"), Ok(sequence));
+    assert_eq!(net.retry(0, 1, b"order"), Ok(sequence));
 }
 
 #[test]
@@ -66,7 +66,7 @@ fn an_old_or_empty_disk_and_a_clock_set_back_reuse_no_number_and_double_no_order
         net.nodes[0].clock_step_ns = -3_600_000_000_000;
         restart(&mut net, 0, records_kept);
         net.wait_until_open();
-        assert_eq!(net.submit(0, orders[4].1, b""), Ok(orders[4].0));
+        assert_eq!(net.retry(0, orders[4].1, b""), Ok(orders[4].0));
         orders.extend(net.publish(0, 2, 0, ms(300)));
         assert!(orders.is_sorted());
         net.assert_everyone_has(0, &orders);
@@ -204,7 +204,7 @@ fn an_accepted_order_that_never_left_outlasts_a_stray_from_the_disk_before() {
     net.passes = Box::new(|_, _| true);
     net.wait_until_open();
     assert!(!net.handed_over(0, 0).contains(&stray));
-    assert_eq!(net.submit(0, 1, b"order"), Ok(sequence));
+    assert_eq!(net.retry(0, 1, b"order"), Ok(sequence));
     net.run(ms(4000));
     assert!(net.core(0).confirmed() > sequence);
     assert!((0..10).all(|node| net.handed_over(node, 0).last() == Some(&(sequence, 1))));

@@ -96,7 +96,7 @@ fn openings_that_lose_are_never_shown_and_get_nobody_barred() {
     net.run(ms(4000));
     net.core(0).set_conduct(Box::new(Losing(|_| false)));
     net.wait_until_open();
-    assert_eq!(net.submit(0, orders[1].1, &[orders[1].1 as u8; 10]), Ok(orders[1].0));
+    assert_eq!(net.retry(0, orders[1].1, &[orders[1].1 as u8; 10]), Ok(orders[1].0));
     orders.extend(net.publish(0, 1, 10, ms(1000)));
     net.assert_everyone_has(0, &orders);
     let is_plain = |record: &Record| matches!(record, Record::Batch { .. } | Record::Signed(_));

@@ -48,7 +48,7 @@ fn old_orders_stay_off_the_tape_and_a_retry_of_one_gets_its_number() {
         stop_and_forget_the_tape(&mut net, same);
         net.nodes[0].disk.retain(|_| !loses_disk);
         let mut net = net.started();
-        assert_eq!(net.submit(0, orders[7].1, &[orders[7].1 as u8; 10]), Ok(orders[7].0));
+        assert_eq!(net.retry(0, orders[7].1, &[orders[7].1 as u8; 10]), Ok(orders[7].0));
         orders.extend(net.publish(0, 1, 10, ms(1000)));
         net.assert_everyone_has(0, &orders);
         assert_eq!(taped(&mut net), 1);

@@ -167,7 +167,7 @@ fn a_publisher_that_another_process_has_superseded_confirms_nothing_more_until_i
     net.kill(0);
     net.start(0);
     net.wait_until_open();
-    assert_eq!(net.submit(0, orders[1].1, &[orders[1].1 as u8; 10]), Ok(orders[1].0));
+    assert_eq!(net.retry(0, orders[1].1, &[orders[1].1 as u8; 10]), Ok(orders[1].0));
     orders.push((rival.header().first, 1));
     orders.extend(net.publish(0, 1, 10, ms(2000)));
     assert!(net.core(0).confirmed() > orders[3].0);

@@ -16,6 +16,9 @@ pub fn request(request: &Request) -> Option<Value> {
         Request::Terms(Terms { deadline, follows, is_retry, .. }) => {
             json!({ "type": "terms", "deadline_ns": deadline, "follows": follows, "retry": is_retry })
         }
+        Request::Retry { first_sent, node } => {
+            json!({ "type": "retry", "first_sent_ns": first_sent, "node": node })
+        }
         Request::Publish { id, order } => {
             let id = format!("{:x}", id.0);
             match std::str::from_utf8(order) {
@@ -44,6 +47,7 @@ pub fn message(object: &Value) -> anyhow::Result<Option<Message>> {
         "accepted" => Message::Accepted { id: id()?, sequence: number("sequence")? },
         "confirmed" => Message::Confirmed { id: id()?, sequence: number("sequence")? },
         "refused" => Message::Refused { id: id()?, reason: field(object, "reason")? },
+        "retry_refused" => Message::RetryRefused { id: id()?, reason: field(object, "reason")? },
         "subscribed" => Message::Subscribed { cursor: field(object, "cursor")? },
         "closed" => Message::Closed { reason: CloseReason::ShuttingDown },
         "invalid" => bail!("the node could not read a request: {object}"),

@@ -103,8 +103,13 @@ impl Writer {
             Self::Library(publisher) => publisher,
         };
         let (id, submission) = (order.ticket.id, Submission::new(order.bytes.clone()));
-        let mut pending =
-            publisher.submit(if is_retry { submission.retry_of(id) } else { submission.with_id(id) }).await;
+        let mut pending = publisher
+            .submit(if is_retry {
+                submission.retry_of(id).with_node(order.ticket.publisher)
+            } else {
+                submission.with_id(id)
+            })
+            .await;
         if let Ok(accepted) = pending.accepted().await {
             say(Step::Accepted(accepted.sequence));
         }

@@ -79,7 +79,11 @@ def publish(endpoint: str, credential: str | None) -> None:
     threading.Thread(target=report, args=[submitted], daemon=True).start()
     for line in sys.stdin:
         turn, (id, data, is_retry) = json.loads(line)
-        naming = {"retry_of" if is_retry else "id": int(id, 16)}
+        naming = (
+            {"retry_of": int(id, 16), "node": publisher.node}
+            if is_retry
+            else {"id": int(id, 16)}
+        )
         submitted.put((turn, publisher.submit(b64decode(data), **naming)))
 
 

@@ -68,7 +68,8 @@ impl Trader {
             if std::mem::take(&mut open.is_fresh) {
                 log.add(Fact::Trader(ticket, Step::Submitted));
             }
-            open.state = match nodes.submit(self.node, ticket.id, &open.order.bytes) {
+            let send = if open.is_retry { Nodes::retry } else { Nodes::submit };
+            open.state = match send(nodes, self.node, ticket.id, &open.order.bytes) {
                 Some(Ok(sequence)) => State::Taken(sequence),
                 Some(Err(reason))
                     if !open.is_retry || matches!(reason, Refusal::TooLarge | Refusal::IdReused) =>
