@@ -175,8 +175,39 @@ fn a_post_takes_up_a_new_credential_and_its_unit_refuses_a_reload_that_would_not
     venue.shell("echo short >secret");
     assert!(venue.fails(&check).contains("a credential is one line"));
     venue.shell("echo the-second-credential >secret");
-    venue.ok(&check);
     venue.signal("post", "HUP");
-    wait_until(|| admits("the-second-credential"));
-    assert!(!admits("the-first-credential"));
+    venue.ok(&check);
+    assert!(admits("the-second-credential") && !admits("the-first-credential"));
+}
+
+#[test]
+fn a_removed_token_is_withdrawn_whatever_else_the_node_refuses_and_the_units_reload_fails_unless_all_is_in_use()
+ {
+    let mut venue = Venue::new(&["ann"]);
+    for name in ["first", "second", "stays"] {
+        venue.ok(&format!("token add {name} --scope metrics --config ann.toml"));
+    }
+    venue.start("ann");
+    let admits = |name: &str| {
+        let ask = format!("status --json --api unix:ann.sock --credential-file {name}.token");
+        !venue.run(&ask).stdout.is_empty()
+    };
+    wait_until(|| admits("first"));
+    let unit = include_str!("../../packaging/evencast.service");
+    let check = unit.lines().rfind(|line| line.starts_with("ExecReload=")).unwrap();
+    let check = check.replace("ExecReload=/usr/bin/evencast ", "").replace("/etc/evencast/node", "ann");
+
+    venue.ok("token remove first --config ann.toml");
+    assert!(venue.fails(&check).contains("it has other tokens"));
+    venue.signal("ann", "HUP");
+    venue.ok(&check);
+    assert!(!admits("first"));
+
+    // The node reads a key of a later release, and the command finds the file valid.
+    venue.ok("token remove second --config ann.toml");
+    venue.shell("cp ann.toml valid && echo 'later = 1' >>ann.toml");
+    venue.signal("ann", "HUP");
+    wait_until(|| !admits("second"));
+    venue.shell("cp valid ann.toml");
+    assert!(venue.fails(&check).contains("unknown field `later`") && admits("stays"));
 }

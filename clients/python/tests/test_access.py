@@ -6,7 +6,8 @@ from collections.abc import Iterator
 import pytest
 from secure import SCOPES, Secure, wait_until
 from test_other_interfaces import hear
-from websockets.exceptions import InvalidStatus
+from venue import PATIENCE_S
+from websockets.exceptions import ConnectionClosed, InvalidStatus
 
 from evencast import Publisher, Refusal, Refused, Rejected, Subscriber, Tape, Writer, fetch_batch
 
@@ -117,6 +118,7 @@ def test_a_reload_leaves_a_writer_alone_whose_token_may_only_publish(node: Secur
 def test_a_token_that_may_only_publish_reads_no_firm_that_its_node_has_left_and_its_writer_ends() -> None:
     venue = Secure(3)
     venue.name_firm(1, 0)
+    venue.run("token limit publish --writers maker,desk --config 0.toml")
     with venue, venue.stream("publish") as socket:
         socket.send(json.dumps({"type": "writer", "name": "maker"}))
         hear(socket, "taping")
@@ -127,6 +129,8 @@ def test_a_token_that_may_only_publish_reads_no_firm_that_its_node_has_left_and_
             while (message := hear(socket, "block", "closed"))["type"] == "block":
                 assert not message["orders"]
             assert message["reason"] == "forbidden"
+            with pytest.raises(ConnectionClosed, match="received 1008"):
+                socket.recv(PATIENCE_S)
             wait_until(lambda: writer.ended)
             assert "forbidden" in writer.ended
 

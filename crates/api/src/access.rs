@@ -38,6 +38,16 @@ impl Access {
         self.gate.swap(Arc::clone(&gate)) != gate
     }
 
+    /// Withdraws every token whose hash is not `listed`. The credential and the other tokens stay as they are.
+    pub fn withdraw_all_but(&self, listed: &[TokenHash]) -> usize {
+        let mut gate = Gate::clone(&self.gate.load());
+        let (before, credential) = (gate.grants.len(), Sender(digest(b"")));
+        gate.grants.retain(|hash, grant| grant.sender == credential || listed.contains(hash));
+        let withdrawn = before - gate.grants.len();
+        self.gate.store(Arc::new(gate));
+        withdrawn
+    }
+
     /// The web pages that may connect. Those that have go on.
     pub fn allow_origins(&self, origins: Vec<String>) {
         self.gate.store(Arc::new(Gate { grants: self.gate.load().grants.clone(), origins }));
@@ -78,6 +88,8 @@ struct Grant {
     sender: Sender,
     scopes: Vec<Scope>,
     writers: Vec<WriterPattern>,
+    /// The same, at a node that shares its writers with others.
+    writers_in_firm: Vec<WriterPattern>,
     orders_per_s: Option<u32>,
     most_streams: usize,
 }
@@ -87,7 +99,8 @@ impl Grant {
         Self {
             sender: Sender(digest(token.name.as_bytes())),
             scopes: token.scopes.clone(),
-            writers: token.writers_among(all),
+            writers: token.writers(token.is_alone_among(all)),
+            writers_in_firm: token.writers(false),
             orders_per_s: token.orders_per_s,
             most_streams: token.connections.unwrap_or(MAX_STREAMS),
         }
@@ -95,13 +108,22 @@ impl Grant {
 }
 
 /// Who is let in at one moment. Only hashes are compared, so the time that it takes tells nothing of a secret.
-#[derive(Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Gate {
     grants: HashMap<TokenHash, Grant>,
     origins: Vec<String>,
 }
 
 impl Gate {
+    /// For a node that the roster has named for a firm. It cannot know the other nodes' tokens, so none is alone.
+    pub fn in_firm(&self) -> Self {
+        let mut gate = self.clone();
+        for grant in gate.grants.values_mut() {
+            grant.writers.clone_from(&grant.writers_in_firm);
+        }
+        gate
+    }
+
     pub fn is_open(&self) -> bool {
         self.grants.is_empty()
     }

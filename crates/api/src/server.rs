@@ -11,7 +11,7 @@ use evencast_client::{CloseReason, Endpoint, Health, VERSION, Welcome};
 use evencast_store::Reader;
 use mio::{Events, Interest, Poll, Token};
 
-use crate::access::Access;
+use crate::access::{Access, Gate};
 use crate::acks::Watermarks;
 use crate::connection::Connection;
 use crate::context::Context;
@@ -44,6 +44,8 @@ pub struct Server {
     poll: Poll,
     listeners: Vec<Listener>,
     access: Access,
+    /// The daemon's gate, and whether the node was in a firm, when the context's gate was made from them.
+    followed: Option<(Arc<Gate>, bool)>,
     may_accept: bool,
     /// The last try failed, and that has been logged.
     cannot_accept: bool,
@@ -128,6 +130,7 @@ impl Server {
             poll,
             listeners,
             access: settings.access,
+            followed: None,
             may_accept: false,
             cannot_accept: false,
             connections: BTreeMap::new(),
@@ -242,8 +245,10 @@ impl Server {
 
     fn follow_access(&mut self) {
         let gate = self.access.gate();
-        if !Arc::ptr_eq(&gate, &self.context.gate) {
-            self.context.gate = gate;
+        let is_in_firm = self.context.roster.load().firms().has_named(self.context.welcome.node);
+        if self.followed.as_ref().is_none_or(|it| !Arc::ptr_eq(&gate, &it.0) || is_in_firm != it.1) {
+            self.context.gate = if is_in_firm { Arc::new(gate.in_firm()) } else { Arc::clone(&gate) };
+            self.followed = Some((gate, is_in_firm));
             self.connections.values().for_each(|it| lock(it).handle_new_gate(&mut self.context));
         }
     }

@@ -196,7 +196,9 @@ impl Wire {
                 CloseReason::ShuttingDown => CloseCode::Away,
                 _ => CloseCode::Policy,
             };
-            let frame = CloseFrame { code, reason: reason.to_string().into() };
+            // A longer one would make the frame invalid.
+            let words = reason.to_string();
+            let frame = CloseFrame { code, reason: words[..words.floor_char_boundary(123)].into() };
             let _ = websocket.context.close(&mut self.buffers, Some(frame));
         }
     }

@@ -50,6 +50,9 @@ pub use signed::{Proposal, check_terms, exported_from, write_chain, write_draft,
 pub use site::{Site, missing_facts};
 pub use statements::{sign_sites, write_statements};
 pub use tape_rosters::TapeRosters;
-pub use token::{MAX_STREAMS, Scope, Token, TokenEdit, TokenHash, TokenLimits, WriterPattern, read_tokens};
+pub use token::{
+    MAX_STREAMS, Scope, Token, TokenEdit, TokenHash, TokenLimits, WriterPattern, digest_of_tokens, read_api,
+    read_token_hashes, read_tokens,
+};
 pub use venue::{Venue, fingerprint, parse_venue, read_venue, read_venue_file, write_venue};
 pub use written::checked_name;

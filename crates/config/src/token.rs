@@ -128,7 +128,7 @@ pub struct Token {
     pub name: String,
     pub scopes: Vec<Scope>,
     pub sha256: TokenHash,
-    /// The writers that it may be. See [`Self::writers_among`].
+    /// The writers that it may be. See [`Self::writers()`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub writers: Option<Vec<WriterPattern>>,
     /// The most that it may publish, over all its connections.
@@ -149,16 +149,33 @@ impl Token {
         self.scopes.contains(&Scope::Publish)
     }
 
-    /// The writers that it may be, at a node that has `all` these tokens. Unless it lists some, that is the writer of
-    /// its own name, or any if no other token may publish.
-    pub fn writers_among(&self, all: &[Self]) -> Vec<WriterPattern> {
-        let is_alone = || all.iter().all(|it| it.name == self.name || !it.may_publish());
+    /// The writers that it may be. Unless it lists some, that is the writer of its own name, or any if it `is_alone`:
+    /// no other token may publish, at any node of the firm.
+    pub fn writers(&self, is_alone: bool) -> Vec<WriterPattern> {
         match &self.writers {
             _ if !self.may_publish() => Vec::new(),
             Some(listed) => listed.clone(),
-            None => Vec::from_iter(if is_alone() { "*" } else { &self.name }.parse()),
+            None => Vec::from_iter(if is_alone { "*" } else { &self.name }.parse()),
         }
     }
+
+    /// Whether no other of `all` may publish.
+    pub fn is_alone_among(&self, all: &[Self]) -> bool {
+        all.iter().all(|it| it.name == self.name || !it.may_publish())
+    }
+}
+
+/// It is the same for two lists just if they allow the same.
+pub fn digest_of_tokens(tokens: &[Token]) -> String {
+    let each = tokens.iter().map(|it| toml::to_string(it).expect("a token is a table"));
+    hex::encode(&Sha256::digest(String::from_iter(each))[..16])
+}
+
+/// The hashes of the tokens that a config lists, whatever else is wrong with it. None unless it is TOML.
+pub fn read_token_hashes(path: &Path) -> Option<Vec<TokenHash>> {
+    let config: toml::Table = file::read_text(path).ok()?.parse().ok()?;
+    let tokens = config.get("api")?.get("token").map_or(Some(&[][..]), |it| Some(it.as_array()?))?;
+    Some(tokens.iter().filter_map(|it| it.get("sha256")?.as_str()?.to_owned().try_into().ok()).collect())
 }
 
 pub(crate) fn check(tokens: &[Spanned<Token>], source: Source) -> Result<(), FileError> {
@@ -191,7 +208,12 @@ pub(crate) fn check(tokens: &[Spanned<Token>], source: Source) -> Result<(), Fil
 
 /// The tokens in the config of a node or of an archive.
 pub fn read_tokens(path: &Path) -> Result<Vec<Token>, FileError> {
-    parse(path, &file::read_text(path)?).map(|(api, _)| api.tokens)
+    read_api(path).map(|api| api.tokens)
+}
+
+/// What the config of a node or of an archive says of its clients.
+pub fn read_api(path: &Path) -> Result<ApiConfig, FileError> {
+    parse(path, &file::read_text(path)?).map(|(api, _)| api)
 }
 
 fn parse(path: &Path, text: &str) -> Result<(ApiConfig, Option<PathBuf>), FileError> {

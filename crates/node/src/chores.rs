@@ -55,6 +55,7 @@ impl Chores {
         self.look_up_routes();
         self.count_uplinks();
         self.list_keys();
+        self.shared.tokens_digest.store(Some(self.config.tokens_digest.clone().into()));
         self.shared.certificate_expiry_s.store(self.config.expiry.map(|it| it.0.as_second().into()));
         while !self.shared.is_stopping.load(Ordering::Acquire) {
             let deadline = self.links.as_ref().map_or(next_round, |links| links.timeout().min(next_round));
@@ -74,6 +75,7 @@ impl Chores {
                 Some(Request::Stop) => break,
                 Some(Request::Reload) => {
                     self.shared.config_error.store(self.config.reload().map(Arc::new));
+                    self.shared.tokens_digest.store(Some(self.config.tokens_digest.clone().into()));
                     self.reload();
                 }
                 None => {}

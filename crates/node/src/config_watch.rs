@@ -6,7 +6,8 @@ use std::time::{Duration, Instant};
 
 use evencast_api::Access;
 use evencast_config::{
-    ApiConfig, ArchiveConfig, CertificateExpiry, FileError, NodeConfig, PostConfig, Token, read_key,
+    ApiConfig, ArchiveConfig, CertificateExpiry, FileError, NodeConfig, PostConfig, Token, digest_of_tokens,
+    read_key, read_token_hashes,
 };
 use rustls::sign::CertifiedKey;
 use serde_json::Value;
@@ -76,6 +77,8 @@ pub struct ConfigWatch {
     settings: BTreeMap<String, Value>,
     has_credential: bool,
     pub access: Access,
+    /// Of the tokens in the last config that was taken up.
+    pub tokens_digest: String,
     /// Of the certificate in use.
     pub expiry: Option<CertificateExpiry>,
     /// The last warning of it, and when that was logged.
@@ -91,8 +94,17 @@ impl ConfigWatch {
             access.admit_only(credential, &tokens);
         }
         let has_credential = credential.is_some();
-        let mut watch =
-            Self { path: path.into(), read, settings, has_credential, access, expiry: None, warned: None };
+        let tokens_digest = digest_of_tokens(&tokens);
+        let mut watch = Self {
+            path: path.into(),
+            read,
+            settings,
+            has_credential,
+            access,
+            tokens_digest,
+            expiry: None,
+            warned: None,
+        };
         watch.show(certificate?);
         Ok(watch)
     }
@@ -118,10 +130,24 @@ impl ConfigWatch {
         self.take_up().inspect(|why| tracing::warn!("the config is not wholly in use: {why}"))
     }
 
+    /// Taking a right away must not wait until the rest of the config can be used.
+    fn withdraw_removed_tokens(&self) {
+        let withdrawn =
+            read_token_hashes(&self.path).map_or(0, |listed| self.access.withdraw_all_but(&listed));
+        if withdrawn > 0 {
+            tracing::info!(
+                "withdrew {withdrawn} tokens that the config no longer lists, and closed their clients"
+            );
+        }
+    }
+
     fn take_up(&mut self) -> Option<String> {
         let Reading { settings, credential, tokens, origins, certificate } = match (self.read)(&self.path) {
             Ok(reading) => reading,
-            Err(error) => return Some(format!("the old config and credential stay, because {error}")),
+            Err(error) => {
+                self.withdraw_removed_tokens();
+                return Some(format!("the old config and credential stay, because {error}"));
+            }
         };
         self.access.allow_origins(origins);
         let names: BTreeSet<_> = settings.keys().chain(self.settings.keys()).map(String::as_str).collect();
@@ -136,9 +162,13 @@ impl ConfigWatch {
                 );
             }
             // The listeners of the start may be beyond loopback.
-            None if self.has_credential => changed.push("the removal of the credential"),
+            None if self.has_credential => {
+                self.withdraw_removed_tokens();
+                changed.push("the removal of the credential");
+            }
             _ => {}
         }
+        self.tokens_digest = digest_of_tokens(&tokens);
         let needs_restart =
             (!changed.is_empty()).then(|| format!("restart it to take up {}", changed.join(", ")));
         // After the tokens, so that a bad certificate cannot keep a withdrawn one alive.

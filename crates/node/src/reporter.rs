@@ -168,6 +168,7 @@ impl Reporter {
             moved_to: view.shared.moved_to.load().as_deref().copied(),
             roster_alarm: view.shared.roster_alarm.load().as_deref().cloned(),
             roster_error: view.shared.roster_error.load().as_deref().cloned(),
+            tokens_digest: view.shared.tokens_digest.load().as_deref().cloned(),
             config_error: view.shared.config_error.load().as_deref().cloned(),
             certificate_expiry_s: view.shared.certificate_expiry_s.load().as_deref().copied(),
             tape: view.tape.status(core),

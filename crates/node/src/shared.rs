@@ -31,6 +31,7 @@ pub struct Shared {
     pub roster_error: ArcSwapOption<String>,
     /// Why the config, as the last reload found it, is not wholly in use.
     pub config_error: ArcSwapOption<String>,
+    pub tokens_digest: ArcSwapOption<String>,
     pub certificate_expiry_s: ArcSwapOption<i64>,
     /// Present if the venue names signers.
     pub roster_number: ArcSwapOption<u32>,
@@ -74,6 +75,7 @@ impl Shared {
             roster,
             roster_error,
             config_error: Default::default(),
+            tokens_digest: Default::default(),
             certificate_expiry_s: Default::default(),
             roster_number: Default::default(),
             roster_passed_on: Default::default(),

@@ -41,6 +41,11 @@ impl Firms {
         self.named.range((node, 0)..=(node, roster)).next_back().map_or(node, |(_, &firm)| firm)
     }
 
+    /// Whether any roster so far has named the node for a firm. Otherwise it has never shared a writer with another.
+    pub fn has_named(&self, node: NodeId) -> bool {
+        self.named.range((node, 0)..=(node, u32::MAX)).next().is_some()
+    }
+
     /// The nodes that go by another's id in that roster, each after its firm, in order.
     pub fn joined(&self, roster: u32) -> Vec<(NodeId, NodeId)> {
         let all = self.named.keys().map(|&(node, _)| (self.of(node, roster), node));

@@ -4,6 +4,7 @@ pub mod doctor;
 mod edits;
 mod fairness;
 pub mod files;
+pub mod in_use;
 pub mod join;
 mod list;
 mod peers;

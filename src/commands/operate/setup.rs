@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use evencast_client::{Endpoint, Target};
 use evencast_config::{
-    ArchiveConfig, CertificateExpiry, NodeConfig, Venue, generate_key, read_key, read_newest_venue,
+    ArchiveConfig, CertificateExpiry, NodeConfig, Venue, generate_key, read_api, read_key, read_newest_venue,
     read_venue_file, write_key,
 };
 use evencast_node::status::Status;
@@ -252,6 +252,9 @@ pub struct Validate {
     /// Check only this venue file
     #[arg(long, value_name = "FILE")]
     venue: Option<PathBuf>,
+    /// Also fail unless the running daemon has taken up the config within 5 s. Run it after SIGHUP
+    #[arg(long, conflicts_with = "venue")]
+    in_use: bool,
 }
 
 impl Validate {
@@ -272,6 +275,10 @@ impl Validate {
             }
         };
         print(&format!("valid: {found}"))?;
+        if self.in_use {
+            let api = read_api(&self.node.config)?;
+            super::in_use::check(&api.listen, api.credential()?, &api.tokens)?;
+        }
         Ok(())
     }
 }

@@ -13,7 +13,9 @@ Examples:
   evencast token limit desk --connections 8
   evencast token remove desk
 
-A change counts from the next reload: `systemctl reload evencast`, or SIGHUP.";
+A change counts from the next reload: `systemctl reload evencast`, which fails
+unless the daemon has taken it up. Without systemd, send SIGHUP, and then run
+`evencast validate --in-use`.";
 
 #[derive(clap::Args)]
 #[command(after_help = HELP)]
@@ -55,7 +57,7 @@ enum Action {
 #[derive(clap::Args)]
 struct Limits {
     /// The writers that it may be, each a name or the start of one and `*` [default: its own name, or any while no
-    /// other token may publish]
+    /// other token may publish and the node is in no firm]
     #[arg(long, value_name = "NAME", value_delimiter = ',')]
     writers: Option<Vec<WriterPattern>>,
     /// The most orders that it may publish in a second [default: whatever the other tokens leave]
@@ -88,9 +90,9 @@ impl Args {
                 }
                 print(&format!("wrote the token to {}; it works from the next reload", out.display()))?;
                 let after = read_tokens(&self.config)?;
-                for Token { name, .. } in
-                    before.iter().filter(|it| it.writers_among(&before) != it.writers_among(&after))
-                {
+                for Token { name, .. } in before.iter().filter(|it| {
+                    it.writers(it.is_alone_among(&before)) != it.writers(it.is_alone_among(&after))
+                }) {
                     print(&format!(
                         "{name} is no longer the only token that may publish, so it can then be only the writer of its own \
                          name; to allow others, run `evencast token limit {name} --writers NAME`"

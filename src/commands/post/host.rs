@@ -41,7 +41,11 @@ enum Action {
     /// Write a post's config, its key and its entry for a fleet file, and print the command that its owners must run
     Init(Init),
     /// Check the config, and the files that it names
-    Validate,
+    Validate {
+        /// Also fail unless the running post has taken up the config within 5 s. Run it after SIGHUP
+        #[arg(long)]
+        in_use: bool,
+    },
     /// Check that this host can be a fair post, and say how to fix what is wrong
     Doctor,
 }
@@ -69,7 +73,7 @@ impl Args {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         match self.action {
             Some(Action::Init(init)) => init.run(&self.config)?,
-            Some(Action::Validate) => validate(&self.config)?,
+            Some(Action::Validate { in_use }) => validate(&self.config, in_use)?,
             Some(Action::Doctor) => return doctor::of_post(&self.config),
             None => {
                 evencast_node::init_logging()?;
@@ -83,12 +87,19 @@ impl Args {
     }
 }
 
-fn validate(file: &Path) -> anyhow::Result<()> {
+fn validate(file: &Path, in_use: bool) -> anyhow::Result<()> {
     let config = PostConfig::read(file)?;
     let key = read_key(&config.key_file)?.public();
-    config.credential()?;
+    let credential = config.credential()?;
     let venue = read_newest_venue(&config.venue_file, &config.data_dir)?;
     print(&format!("valid: post {key} at {}, in venue {:?}", config.address, venue.roster.name()))?;
+    if in_use {
+        crate::commands::operate::in_use::check(
+            &[evencast_client::Endpoint::Tcp(config.listen)],
+            credential,
+            &[],
+        )?;
+    }
     Ok(())
 }
 

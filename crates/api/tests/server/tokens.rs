@@ -4,9 +4,9 @@ use evencast_client::{
     CloseReason, Connection, Error, Message, OrderId, Refusal, Request, Start, Subscriber, Terms,
 };
 use evencast_config::{Scope, Token, TokenHash, TokenLimits};
-use evencast_types::{Act, Conditions, WriterTag};
+use evencast_types::{Act, Conditions, Firms, NodeId, Roster, WriterTag};
 
-use crate::rig::Rig;
+use crate::rig::{ME, Rig};
 
 /// Each token's secret is its name.
 fn rig(tokens: &[(&str, Scope, TokenLimits)]) -> Rig {
@@ -146,4 +146,21 @@ async fn a_flood_that_overloads_the_node_gets_no_other_token_refused() {
         () = quoting => {}
     }
     assert!(refused > 0);
+}
+
+#[tokio::test]
+async fn a_nodes_only_token_is_just_its_own_writer_once_the_node_is_in_a_firm() {
+    let mut rig = rig(&[("intern", Scope::Publish, TokenLimits::default())]);
+    assert!(may_be(&rig, "intern", "desk").await);
+    let mut firms = Firms::default();
+    firms.name(0, &[ME, NodeId(1)]);
+    rig.settings.roster = Roster::clone(&rig.settings.roster).with_firms(firms).into();
+    rig.core().link().set_roster(&rig.settings.roster);
+    for is_restarted in [false, true] {
+        if is_restarted {
+            rig.restart();
+        }
+        assert!(!may_be(&rig, "intern", "desk").await && may_be(&rig, "intern", "intern").await);
+        assert!(may_be(&rig, "credential", "desk").await);
+    }
 }

@@ -170,6 +170,7 @@ impl Archive {
             lag_ms: lag.as_millis() as u64,
             source,
             behind_because: is_behind.then(|| trouble.unwrap_or_else(|| "it is catching up".into())),
+            tokens_digest: Some(self.config.tokens_digest.clone()),
             config_error: self.config_error.clone().or(venue_error),
             certificate_expiry_s: self.config.expiry.map(|it| it.0.as_second()),
             connections: self.link.connections(),

@@ -31,6 +31,9 @@ pub struct ArchiveStatus {
     pub behind_because: Option<String>,
     /// Why the config, as the last reload found it, is not wholly in use.
     pub config_error: Option<String>,
+    /// Of the tokens in the last config that was taken up.
+    #[serde(default)]
+    pub tokens_digest: Option<String>,
     /// When the API's certificate runs out, in seconds since 1970.
     #[serde(default)]
     pub certificate_expiry_s: Option<i64>,
