@@ -13,6 +13,7 @@ const FIRST_PATIENCE_MS = 2000;
 const REST_MS = 100;
 const UNFIT = ["catching_up", "surveying", "cut_off", "disk", "barred", "read_only"];
 const FENCED = "the writer has been fenced, since its name was opened again";
+const TOO_MANY = "the firm has as many writers open as it may";
 const LAPSED = "the writer's lease has lapsed";
 
 /**
@@ -236,7 +237,7 @@ export class Writer {
       const { turn, number } = order.writer;
       const isOwn = turn === undefined ? order.id === this.#opening.id : number === this.#number;
       if (this.#number === undefined) {
-        if (isOwn && order.void === "too_many") this.#end("the firm has as many writers open as it may");
+        if (isOwn && order.void === "too_many") this.#end(TOO_MANY);
         if (isOwn && !order.void) this.#opening.resolve((this.#number = block.number));
       } else if (turn === undefined) {
         if (!order.void && block.number > this.#number) this.#end(FENCED);
@@ -330,7 +331,8 @@ export class Writer {
   /** @param {string} cause */
   #end(cause) {
     this.ended ??= cause;
-    this.#opening.reject(new Rejected(cause));
+    // Only the tape can say that an opening which has been sent does not count.
+    this.#opening.reject(new (this.#opening.mayFence && cause !== TOO_MANY ? OutcomeUnknown : Rejected)(cause));
     [...this.#turns.splice(0), ...this.#unsent.splice(0)].forEach((it) => it.reject(new Fenced(cause)));
     clearInterval(this.#timer);
     this.#link?.socket.close();

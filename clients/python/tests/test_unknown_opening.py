@@ -1,4 +1,4 @@
-"""A writer whose time runs out after it has sent its opening, and before it has heard the outcome."""
+"""A writer that is stopped after it has sent its opening, and before it has heard the outcome."""
 
 import math
 import time
@@ -8,6 +8,7 @@ import pytest
 from venue import PATIENCE_S, Venue
 
 from evencast import OpeningUnknown, Writer
+from evencast._blocks import Lacking
 from evencast._turns import Turns
 
 
@@ -36,6 +37,20 @@ def ends():
 
 def test_it_is_told_that_the_outcome_is_unknown(ends):
     assert isinstance(ends[0], OpeningUnknown)
+
+
+class Stalled(Turns):
+    def _handle_part(self, now, part):
+        if self.may_fence:
+            self.handle(now, Lacking(part.columns.number + 1))
+        else:
+            super()._handle_part(now, part)
+
+
+def test_so_it_is_if_its_node_cannot_read_the_block(monkeypatch):
+    monkeypatch.setattr("evencast._writer.Turns", Stalled)
+    with Venue(1) as venue, pytest.raises(OpeningUnknown, match="lapsed"):
+        Writer("maker", venue.unix(0), timeout_s=PATIENCE_S)
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="open bug 111.2")

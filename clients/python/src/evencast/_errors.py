@@ -70,7 +70,7 @@ class OutcomeUnknown(EvencastError):
 
 
 class OpeningUnknown(EvencastError, TimeoutError):
-    """The tape did not show a writer's opening in time. It may still fence the name's last writer."""
+    """A writer did not learn what became of its opening. It may still fence the name's last writer."""
 
 
 class NoEvidence(EvencastError):

@@ -21,6 +21,7 @@ from ._events import Health, Heartbeat, Refusal
 from ._pending import DONE, IN_FLIGHT, RENEWAL, WAITING, Pending, given_up
 
 OTHER_FIRM = "the writer's nodes are not one firm's; `evencast venue firm` makes them so"
+TOO_MANY = "the firm has as many writers open as it may"
 _FENCED = "the writer has been fenced, since its name was opened again"
 _LAPSED = "the writer's lease has lapsed"
 
@@ -293,7 +294,7 @@ class Turns:
                 if is_own and not void:
                     self.number = block.number
                 elif is_own and void is Void.TOO_MANY:
-                    self._end("the firm has as many writers open as it may")
+                    self._end(TOO_MANY)
                 elif isinstance(tag, Turn) and void in _TAKES_ITS_TURN:
                     self._holder_heard.append(block.instant_ns[place] / 1e9)
             elif isinstance(tag, Turn):

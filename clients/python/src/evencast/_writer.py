@@ -15,7 +15,7 @@ from ._errors import OpeningUnknown, Rejected
 from ._pending import MARKED
 from ._publisher import READY_POLL_S, Publisher
 from ._tls import CaFile
-from ._turns import OTHER_FIRM, Turns
+from ._turns import OTHER_FIRM, TOO_MANY, Turns
 from ._understudy import Understudy
 
 _OPENING_TIMEOUT_S = 30.0
@@ -65,8 +65,11 @@ class Writer(Publisher):
         self._start(nodes, connection, self._turns, self._turns.tick_s)
         try:
             while self._number is None:
-                if self.ended:
-                    raise Rejected(self.ended)
+                if cause := self.ended:
+                    # Only the tape can say that an opening which has been sent does not count.
+                    if self._turns.may_fence and cause != TOO_MANY:
+                        raise OpeningUnknown(f"the opening may still fence the last {name!r}, though {cause}")
+                    raise Rejected(cause)
                 if time.monotonic() >= deadline:
                     if self._turns.may_fence:
                         raise OpeningUnknown(f"the opening timed out, but may still fence the last {name!r}")

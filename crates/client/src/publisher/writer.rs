@@ -55,7 +55,7 @@ pub enum WriterEnd {
     #[error("the writer's opening did not reach the tape in time, and `evencast status` says why")]
     NotOpened,
     #[error(
-        "the tape did not show the writer's opening in time, but it may still fence the name's last writer"
+        "the writer did not learn what became of its opening, which may still fence the name's last writer"
     )]
     OpeningUnknown,
 }
@@ -104,8 +104,8 @@ impl Writer {
         Self::begin_by(target, name, options, None).await
     }
 
-    /// The same, but it gives up at `deadline`, when its opening expires. It has then fenced nobody, unless it ends
-    /// with [`WriterEnd::OpeningUnknown`].
+    /// The same, but it gives up at `deadline`, when its opening expires. An opening that fails has fenced nobody,
+    /// unless it ends with [`WriterEnd::OpeningUnknown`].
     pub async fn begin_by(
         target: Target,
         name: WriterName,
@@ -126,9 +126,7 @@ impl Writer {
             };
             match first.map_err(|_| Error::Ended)? {
                 Standing::Open(number) => Ok(Self { publisher, firm, number, standing }),
-                Standing::Ended(end) => Err(end.into()),
-                Standing::Opening if may_fence.load(SeqCst) => Err(WriterEnd::OpeningUnknown.into()),
-                Standing::Opening => Err(WriterEnd::NotOpened.into()),
+                unopened => Err(end_of_opening(unopened, may_fence.load(SeqCst)).into()),
             }
         }))
     }
@@ -156,6 +154,16 @@ impl Deref for Writer {
 
     fn deref(&self) -> &Publisher {
         &self.publisher
+    }
+}
+
+/// Whatever stops an opening that has been sent, only the tape can say that it does not count.
+pub(super) fn end_of_opening(standing: Standing, may_fence: bool) -> WriterEnd {
+    match standing {
+        Standing::Ended(WriterEnd::TooMany) => WriterEnd::TooMany,
+        _ if may_fence => WriterEnd::OpeningUnknown,
+        Standing::Ended(end) => end,
+        _ => WriterEnd::NotOpened,
     }
 }
 

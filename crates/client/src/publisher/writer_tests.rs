@@ -210,3 +210,21 @@ fn an_expiry_is_shortened_if_it_was_reckoned_before_the_nodes_time_fell() {
     assert_eq!(again.bytes, first.bytes);
     assert!(again.conditions.expires <= Some(NODE_TIME - 19 * SECOND));
 }
+
+#[test]
+fn an_opening_that_has_been_sent_ends_as_unknown_whatever_stops_it() {
+    let stops: [fn(&mut TurnsRig); 3] = [
+        |desk| desk.hear(Message::Tape(TapeMessage::TooOld { first: 9 })),
+        |desk| desk.hear(Message::Firm { firm: NodeId(2), auction_ms: 0 }),
+        |desk| desk.turns.handle_turned_away(),
+    ];
+    for (stop, is_sent) in stops.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut desk = TurnsRig::unopened();
+        if is_sent {
+            assert_eq!(desk.sent_after(Duration::ZERO).len(), 1);
+        }
+        stop(&mut desk);
+        let end = super::writer::end_of_opening(*desk.standing.borrow(), desk.turns.may_fence.load(SeqCst));
+        assert_eq!(end == WriterEnd::OpeningUnknown, is_sent, "{end}");
+    }
+}
