@@ -23,6 +23,8 @@ export class Link {
   #isOver = false;
   /** The last message, as the node wrote it. */
   text = "";
+  /** When it sent its first requests, by `performance.now`. */
+  openedAt = 0;
   /** @type {(value?: unknown) => void} */
   #wake = () => {};
 
@@ -30,10 +32,13 @@ export class Link {
   constructor(url, requests, { token, silenceLimitMs = 3000, WebSocket = globalThis.WebSocket }) {
     this.#silenceLimitMs = silenceLimitMs;
     if (!WebSocket) throw new TypeError("there is no WebSocket; use Node 22, or run Node 20 with --experimental-websocket");
-    // A browser can set no other header.
-    const protocols = token ? ["evencast", `bearer.${hex(encoder.encode(token.trim()))}`] : [];
+    // A browser can set no other header. It also hides a refused upgrade, so a node tells "evencast" why in a message.
+    const protocols = ["evencast", ...(token ? [`bearer.${hex(encoder.encode(token.trim()))}`] : [])];
     this.#socket = new WebSocket(`${url.replace(/\/$/, "")}/v1/stream`, protocols);
-    this.#socket.onopen = () => requests.forEach((it) => this.#socket.send(it));
+    this.#socket.onopen = () => {
+      this.openedAt = performance.now();
+      requests.forEach((it) => this.#socket.send(it));
+    };
     this.#socket.onerror = this.#socket.onclose = () => this.close();
     this.#socket.onmessage = ({ data }) => {
       if (this.#isOver) return;
@@ -55,7 +60,7 @@ export class Link {
     const text = this.#unread.shift();
     if (text === undefined) {
       // Browsers hide why a WebSocket failed.
-      const causes = "the node is down, or refuses this token, or this page's origin is not among its allowed_origins";
+      const causes = "the node is down, or this page's origin is not among its allowed_origins";
       throw new Error(this.#isOver ? causes : `the node has said nothing for ${limitMs} ms`);
     }
     this.#unreadLength -= text.length;

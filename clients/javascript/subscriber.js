@@ -11,6 +11,9 @@ const NEWS = ["live", "fork", "ahead", "silent", "health"];
 const LATE_NS = 5_000_000n;
 // The most that two steady clocks drift apart between heartbeats.
 const DRIFT_NS = 100_000n;
+// One slow answer may have waited, so a longer round trip is timed again.
+const NEAR_NS = 2_000_000n;
+const ASK_TIME = '{"type":"ask_time"}';
 
 /** @implements {Api.Subscriber} */
 export class Subscriber {
@@ -31,6 +34,10 @@ export class Subscriber {
   /** @type {bigint | null} This host's steady clock less the node's, and the node's wall clock less that. */
   #offsetNs = null;
   #skewNs = 0n;
+  /** @type {bigint | null} The shortest on this connection. */
+  #roundTripNs = null;
+  /** @type {bigint | null} When it asked the time, if the answer is yet to come. The first question goes with the subscription. */
+  #askedNs = null;
   #isClosed = false;
   #isReading = false;
   // The nodes that have given a final answer since the last replay ended.
@@ -99,9 +106,10 @@ export class Subscriber {
   async #open() {
     const pieces = (this.save().match(PIECE) ?? [""]).map((text) => JSON.stringify({ type: "bookmark", text }));
     const subscribe = JSON.stringify({ type: "subscribe", from: this.#lines.length ? undefined : this.#options.start });
-    const requests = ['{"type":"steady"}', ...select(this.#options.prefixes), ...pieces, subscribe];
+    const requests = ['{"type":"steady"}', ASK_TIME, ...select(this.#options.prefixes), ...pieces, subscribe];
     const link = (this.#link = new Link(this.#urls[this.#at], requests, this.#options));
     [this.#offsetNs, this.#skewNs, this.#better] = [null, 0n, null];
+    [this.#roundTripNs, this.#askedNs] = [null, null];
     for (;;) {
       const message = await link.receive();
       this.#take(message, link.text);
@@ -124,6 +132,12 @@ export class Subscriber {
       case "heartbeat":
         this.#handleHeartbeat(steadyNs() - BigInt(message.time_ns));
         break;
+      case "time": {
+        const tookNs = steadyNs() - (this.#askedNs ?? steadyNs(this.#link?.openedAt));
+        if (this.#roundTripNs === null || tookNs < this.#roundTripNs) this.#roundTripNs = tookNs;
+        this.#askedNs = null;
+        break;
+      }
       case "health":
         this.#health = message;
         break;
@@ -134,8 +148,10 @@ export class Subscriber {
     else if (!NEWS.includes(message.type)) return null;
     if (message.type !== "order") return exact(message, "from", "to", "next", "reached");
     const it = order(message);
+    // Half a round trip of the offset is the way from the node, and no difference between the clocks.
+    const wayNs = (this.#roundTripNs ?? 0n) / 2n;
     // The node judged it as it wrote, and this program may have been busy since.
-    const ageNs = this.#offsetNs === null ? 0n : steadyNs() - this.#offsetNs + this.#skewNs - it.instant_ns;
+    const ageNs = this.#offsetNs === null ? 0n : steadyNs() - this.#offsetNs + wayNs + this.#skewNs - it.instant_ns;
     if (it.arrival === "on_time" && ageNs > LATE_NS) it.arrival = "late";
     return it;
   }
@@ -144,6 +160,10 @@ export class Subscriber {
   #handleHeartbeat(offsetNs) {
     const drifted = (this.#offsetNs ?? offsetNs) + DRIFT_NS;
     this.#offsetNs = offsetNs < drifted ? offsetNs : drifted;
+    if (this.#askedNs === null && (this.#roundTripNs ?? 0n) > NEAR_NS) {
+      this.#askedNs = steadyNs();
+      this.#link?.send(ASK_TIME);
+    }
     if (isFit(this.#health)) this.#better = null;
     else if (this.#better !== null) throw new Error("the node is cut off, behind or not confirming, and another is not");
     else if (!this.#isSearching) this.#findBetter();
@@ -183,6 +203,6 @@ function isFit(health) {
   return Boolean(health?.caught_up && health.confirming && !health.cut_off);
 }
 
-function steadyNs() {
-  return BigInt(Math.round(performance.now() * 1e6));
+function steadyNs(ms = performance.now()) {
+  return BigInt(Math.round(ms * 1e6));
 }

@@ -11,6 +11,7 @@ const TIMEOUT_MS = 30_000;
 const OPENING_EXPIRY_MS = 10_000;
 const FIRST_PATIENCE_MS = 2000;
 const REST_MS = 100;
+const [LEAST_MARGIN_MS, MOST_MARGIN_MS] = [20, 2000];
 const UNFIT = ["catching_up", "surveying", "cut_off", "disk", "barred", "read_only"];
 const FENCED = "the writer has been fenced, since its name was opened again";
 const TOO_MANY = "the firm has as many writers open as it may";
@@ -41,16 +42,32 @@ class Session {
   skew = 0n;
   // The last turn that it has been sent.
   sent = 0;
+  /** @type {Map<string, number[]>} The turns that it has yet to accept or refuse, by id. All renewals have one id. */
+  unanswered = new Map();
   // Nothing has been refused since the last order that followed none.
   follows = false;
   restUntil = 0;
   // An order whose timeout ends before this would reach the node too late.
   tooLate = 0;
+  // How far ahead that is set. It doubles with each such refusal, since the node may be far away.
+  marginMs = 0;
 
   /** @param {Link} socket @param {number} leaveAt */
   constructor(socket, leaveAt) {
     this.socket = socket;
     this.leaveAt = leaveAt;
+  }
+
+  /**
+   * Gives the turn that an answer is for, or an earlier one.
+   * @param {string} id
+   */
+  takeAnswered(id) {
+    const turns = this.unanswered.get(id) ?? [1];
+    const earliest = Math.min(...turns);
+    turns.shift();
+    if (!turns.length) this.unanswered.delete(id);
+    return earliest;
   }
 }
 
@@ -208,8 +225,13 @@ export class Writer {
         return this.#giveUp(LAPSED);
       case "unreadable":
         throw new Error(`the node cannot read block ${message.number}`);
+      case "accepted": {
+        const turn = link.takeAnswered(message.id);
+        if (this.#turns[turn - this.#settled - 1]?.id === message.id && message.id !== RENEWAL) link.marginMs = 0;
+        break;
+      }
       case "refused":
-        return this.#handleRefusal(link, message.reason);
+        return this.#handleRefusal(link, link.takeAnswered(message.id), message.reason);
       case "block":
         return this.#handleBlock(link, message);
     }
@@ -217,13 +239,18 @@ export class Writer {
 
   /**
    * The node refuses all that follow a refused order as out of turn.
-   * @param {Session} link @param {string} reason
+   * @param {Session} link @param {number} turn @param {string} reason
    */
-  #handleRefusal(link, reason) {
+  #handleRefusal(link, turn, reason) {
     if (reason === "out_of_turn") return;
     if (reason === "forbidden") throw new Rejected("the token may not publish, or may not be this writer");
-    [link.sent, link.follows] = [0, false];
-    link[reason === "expired" ? "tooLate" : "restUntil"] = now() + REST_MS;
+    [link.sent, link.follows] = [Math.min(link.sent, turn - 1), false];
+    if (reason === "expired") {
+      link.marginMs = Math.min(Math.max(2 * link.marginMs, LEAST_MARGIN_MS), MOST_MARGIN_MS);
+      link.tooLate = now() + link.marginMs;
+    } else {
+      link.restUntil = now() + REST_MS;
+    }
     if (UNFIT.includes(reason)) link.leaveAt = 0;
   }
 
@@ -281,7 +308,7 @@ export class Writer {
     const link = this.#link;
     if (this.ended || !link?.isOfFirm || this.#next === undefined || now() < link.restUntil) return;
     if (this.#number === undefined) return this.#sendOpening(link);
-    for (link.sent = Math.max(link.sent, this.#settled); link.sent - this.#settled < MOST_OPEN_TURNS; link.sent++) {
+    for (link.sent = Math.max(link.sent, this.#settled); ; link.sent++) {
       const turn = this.#turns[link.sent - this.#settled] ?? this.#newTurn();
       if (!turn) break;
       const tag = { name: this.#tag.name, number: this.#number, turn: link.sent + 1 };
@@ -296,9 +323,10 @@ export class Writer {
     }
   }
 
+  /** A renewal needs no room, or the lease would lapse while the tape waits. */
   #newTurn() {
     let turn;
-    do turn = this.#unsent.shift();
+    do turn = this.#turns.length < MOST_OPEN_TURNS ? this.#unsent.shift() : undefined;
     while (turn && !isWorthATurn(turn));
     if (!turn && now() < this.#beatAt) return undefined;
     this.#beatAt = now() + this.#beatMs;
@@ -339,12 +367,13 @@ export class Writer {
   }
 }
 
-/** @param {Session} link @param {string} id @param {string} base64 @param {object} writer @param {Times} times */
+/** @param {Session} link @param {string} id @param {string} base64 @param {Message} writer @param {Times} times */
 function publish(link, id, base64, writer, times) {
   const fields = Object.entries(times).map(([key, ns]) => (ns === undefined ? "" : `,"${key}":${ns}`));
   link.socket.send(`{"type":"terms","follows":${link.follows},"writer":${JSON.stringify(writer)}${fields.join("")}}`);
   link.socket.send(JSON.stringify({ type: "publish", id, base64 }));
   link.follows = true;
+  if (writer.turn) link.unanswered.set(id, [...(link.unanswered.get(id) ?? []), writer.turn]);
 }
 
 /**

@@ -261,7 +261,7 @@ class JavaScript(WebSocket):
         if diverged := re.search(r"diverged: .* of node (\d+)", done.stderr):
             raise evencast.Diverged(int(diverged[1]))
         if done.returncode:
-            assert re.search("forbidden|refuses this token", done.stderr), done.stderr
+            assert re.search("forbidden|unauthorized", done.stderr), done.stderr
             raise TurnedAway
         return [json.loads(re.sub(r'"#(\d+)#"', r"\1", it)) for it in done.stdout.splitlines()]
 

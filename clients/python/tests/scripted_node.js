@@ -1,7 +1,7 @@
 // Runs the JavaScript library against a WebSocket and a clock that a test scripts. It prints nothing unless it fails.
 
 import assert from "node:assert/strict";
-import { OutcomeUnknown, Rejected, Writer } from "../../javascript/evencast.js";
+import { OutcomeUnknown, Rejected, Subscriber, Writer } from "../../javascript/evencast.js";
 
 let nowMs = 0;
 Date.now = performance.now = () => nowMs;
@@ -78,6 +78,55 @@ const cases = {
       assert.equal(node.taken().length, Number(isSent));
       await node.say({ type: "too_old", first: 9 });
       assert.ok((await opening) instanceof (isSent ? OutcomeUnknown : Rejected));
+    }
+  },
+
+  async a_writer_sends_again_only_from_the_refused_turn() {
+    const [node, submit] = await opened();
+    [1, 2, 3].forEach(() => submit());
+    const [first, second, third] = node.taken();
+    await node.say({ type: "refused", id: second.id, reason: "over_rate" }, { type: "refused", id: third.id, reason: "out_of_turn" });
+    await node.say({ type: "accepted", id: first.id });
+    await node.pass(100);
+    assert.deepEqual(node.taken().map((it) => it.id), [second.id, third.id]);
+  },
+
+  async a_writer_renews_its_lease_however_many_turns_are_open() {
+    const [node, submit] = await opened();
+    for (let count = 0; count < 5000; count++) submit();
+    assert.equal(node.taken().length, 4096);
+    await node.pass(1000);
+    assert.deepEqual(node.taken().map((it) => [it.writer.turn, it.base64]), [[4097, ""]]);
+  },
+
+  async a_far_writer_gets_past_its_stale_orders() {
+    // The node refuses an order that has under 300 ms left. A new one comes every 10 ms, and lives for a second.
+    const [node, submit] = await opened();
+    for (let count = 0; count < 100; count++) {
+      submit({ timeoutMs: 1000 });
+      nowMs += 10;
+    }
+    for (let tries = 0; tries < 8; tries++) {
+      const sent = node.taken();
+      const late = sent.findIndex((it) => it.deadline_ns < (nowMs + 300) * 1e6);
+      if (late < 0) return assert.ok(sent.some((it) => it.base64));
+      const answer = ({ id }, at) => (at < late ? { type: "accepted", id } : { type: "refused", id, reason: at > late ? "out_of_turn" : "expired" });
+      await node.say(...sent.map(answer));
+    }
+    assert.fail("no order gets through");
+  },
+
+  async a_far_subscriber_is_not_told_on_time() {
+    for (const [wayMs, arrival] of [[1, "on_time"], [50, "late"]]) {
+      const connecting = Subscriber.connect("ws://127.0.0.1:1", options);
+      await settled();
+      const node = Node.last;
+      await node.greet();
+      nowMs += 2 * wayMs;
+      const answers = node.requests.filter((it) => it.type === "ask_time").map(() => ({ type: "time" }));
+      await node.say(...answers, { type: "bookmark", text: "{}" });
+      await node.say({ type: "order", text: "buy", arrival: "on_time", instant_ns: nowMs * 1e6 });
+      assert.equal((await (await connecting).orders().next()).value.arrival, arrival);
     }
   },
 };

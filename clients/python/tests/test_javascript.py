@@ -151,7 +151,7 @@ def test_it_reads_the_same_blocks_and_makes_the_same_trades_across_a_failover(
         venue.start(0)
         with run_node(SELECTS_AND_IS_REFUSED, f"ws://{venue.tcp(0)}", token) as other:
             told = [json.loads(it) for it in other.stdout or ()]
-        assert told == [["end"], "Rejected", "Error", "TypeError"]
+        assert told == [["end"], "Rejected", "Rejected", "TypeError"]
 
 
 def standing_until(venue: Venue, node: int, last: bytes) -> list[TapeOrder]:
@@ -194,7 +194,7 @@ def test_its_writer_tells_each_outcome_as_the_tape_has_it_and_the_readme_runs() 
             counted = [it.data for block in blocks for it in block.orders if it.data and not it.void]
     # Whether so brief an order counts depends on the machine.
     assert told.pop(6) in (["done"] if b"brief" in counted else ["Expired", "NotSent"])
-    assert told[:6] == ["TypeError", "Error", "RangeError", "TypeError", "RangeError", "NotSent"]
+    assert told[:6] == ["TypeError", "Rejected", "RangeError", "TypeError", "RangeError", "NotSent"]
     assert told[6:] == ["done", "NotSent", "done", "Fenced", "Fenced"]
     assert [it for it in counted if it != b"brief"] == [b"\xff\0", b"still", b"before", b"end"]
 
@@ -206,16 +206,17 @@ def test_a_page_gets_in_only_from_an_origin_that_the_config_names_and_with_a_tok
     with ExitStack() as stack:
         stack.push(venue)
 
-        def enter(origin: str, shown: str) -> str | None:
+        def enter(origin: str, shown: str) -> tuple[str | None, str]:
             protocols = ["evencast", f"bearer.{shown.encode().hex()}"]
             with connect(f"ws://{venue.tcp(0)}/v1/stream", origin=origin, subprotocols=protocols) as socket:  # type: ignore[arg-type]
-                return socket.subprotocol
+                first = json.loads(socket.recv(PATIENCE_S))
+                return socket.subprotocol, first.get("reason", first["type"])
 
-        assert enter("https://desk.example", token) == "evencast"
+        assert enter("https://desk.example", token) == ("evencast", "welcome")
+        assert enter("https://desk.example", "wrong") == ("evencast", "unauthorized")
         for origin, shown, status in [
             ("https://desk.example.evil", token, "403"),
             ("http://desk.example", token, "403"),
-            ("https://desk.example", "wrong", "401"),
         ]:
             with pytest.raises(InvalidStatus, match=status):
                 enter(origin, shown)

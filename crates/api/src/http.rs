@@ -37,7 +37,7 @@ pub enum Route {
     Block(u64),
     /// The members in this roster, or else in the newest.
     Roster(Option<u32>),
-    /// With the header lines that answer the handshake.
+    /// With the header lines that answer the handshake. The pass may allow no stream.
     Upgrade(String, Pass),
     /// Each has a status line and an explanation.
     Denied(&'static str, &'static str),
@@ -101,7 +101,12 @@ fn decide(request: &httparse::Request, gate: &Gate) -> Route {
     let of_page =
         protocols().find_map(|it| String::from_utf8(hex::decode(it.strip_prefix("bearer.")?).ok()?).ok());
     let pass = gate.pass(credential.or(of_page.as_deref()).unwrap_or_default());
-    if !pass.is_known() {
+    // A page cannot read why an upgrade was refused, so it is told that on the WebSocket.
+    let is_a_pages = protocols().any(|it| it == "evencast");
+    // A proxy may send the whole URL.
+    let target = request.path.and_then(|target| target.split('?').next()?.parse::<Uri>().ok());
+    let path = target.as_ref().map(Uri::path);
+    if !(pass.is_known() || is_a_pages && path == Some(STREAM_PATH)) {
         return Route::Denied(
             "401 Unauthorized",
             "Send the node's credential, or a token, as `Authorization: Bearer CREDENTIAL`.",
@@ -111,9 +116,7 @@ fn decide(request: &httparse::Request, gate: &Gate) -> Route {
     if !matches!(request.method, Some("GET" | "HEAD" | "OPTIONS")) {
         return Route::Mistaken("405 Method Not Allowed", "Only GET, HEAD and OPTIONS are served.");
     }
-    // A proxy may send the whole URL.
-    let target = request.path.and_then(|target| target.split('?').next()?.parse::<Uri>().ok());
-    let route = match target.as_ref().map(Uri::path) {
+    let route = match path {
         Some("/status") => Route::Ask(Question::Node(Query::Status)),
         Some("/peers") => Route::Ask(Question::Node(Query::Peers)),
         Some("/fairness") => Route::Ask(Question::Node(Query::Fairness)),
@@ -121,10 +124,8 @@ fn decide(request: &httparse::Request, gate: &Gate) -> Route {
         Some("/metrics") => Route::Ask(Question::Node(Query::Metrics)),
         Some("/health") => Route::Ask(Question::Alive),
         Some(STREAM_PATH) => match accept_key(request).filter(|_| header("host").is_some()) {
-            Some(key) if pass.denial(Reach::Nobodys).is_none() => {
-                let protocol = protocols()
-                    .find(|&it| it == "evencast")
-                    .map(|it| format!("Sec-WebSocket-Protocol: {it}\r\n"));
+            Some(key) if is_a_pages || pass.denial(Reach::Nobodys).is_none() => {
+                let protocol = is_a_pages.then_some("Sec-WebSocket-Protocol: evencast\r\n");
                 return Route::Upgrade(
                     format!("Sec-WebSocket-Accept: {key}\r\n{}", protocol.unwrap_or_default()),
                     pass,

@@ -110,6 +110,7 @@ enum Type {
     Subscribe,
     History,
     Steady,
+    AskTime,
     Copies,
     Bookmark,
     Columns,
@@ -237,6 +238,7 @@ pub fn decode_request(text: &str) -> Result<Request, DecodeError> {
             r#type: Type::Retry, id: None, text: None, base64: None, from: None, cursor: None, ..
         } => Ok(Request::Retry { first_sent: fields.first_sent_ns, node: fields.node }),
         Fields { r#type: Type::Retry, .. } => Err(DecodeError::Retry),
+        Fields { r#type: Type::AskTime, .. } => Ok(Request::AskTime { asked: WallTime::ZERO }),
         Fields { r#type: Type::Steady, .. } => Ok(Request::Steady),
         Fields { r#type: Type::Copies, cursor, .. } => {
             Ok(Request::Copies { unknown: cursor.map(positions).unwrap_or_default() })

@@ -73,7 +73,7 @@ pub enum Request {
         /// The firm, and the first block. By default they are the node's own firm, and the next block.
         from: Option<(NodeId, u64)>,
     },
-    /// For the binary stream only. `asked` is by the client's clock, and comes back in the answer.
+    /// `asked` is by the client's clock, and comes back in the answer. In JSON it is always 0.
     AskTime {
         asked: WallTime,
     },
@@ -193,7 +193,9 @@ pub enum Message {
     },
     /// The node's clock showed `time` at some moment after the client's showed `asked`.
     Time {
+        #[serde(skip)]
         asked: WallTime,
+        #[serde(rename = "time_ns")]
         time: WallTime,
     },
     /// After [`Request::Steady`]: the node's wall clock, which orders' times go by, is now so far ahead of the heartbeats.

@@ -175,6 +175,13 @@ impl Connection {
                 }
             }
             Route::Block(number) => self.respond_with_proof(number, context),
+            Route::Upgrade(accept, pass) if let Some(reason) = pass.denial(Reach::Nobodys) => {
+                tally.connections_denied.add(1);
+                http::switch_protocols(&mut self.wire.buffers.output, &accept);
+                self.wire.upgrade();
+                self.wire.close(reason);
+                self.enter(Phase::Closing);
+            }
             Route::Upgrade(_, pass) if !context.streams.has_room(&context.gate, &pass, self.socket()) => {
                 tally.connections_shed.add(1);
                 self.respond(http::UNAVAILABLE, http::TEXT, &format!("Sorry: {}.\n", CloseReason::Full));
