@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use evencast_proto::fairness::UplinkDoubt;
 use evencast_roster::{Contact, Letters, has_rosters_question};
 use evencast_sys::host::{Request, Signals, clock, unresolved_neighbours, wait_readable};
 use evencast_types::{Instant, Member, NodeId, PublicKey};
@@ -53,7 +54,7 @@ impl Chores {
         let mut next_round = clock::mono() + ROUND;
         self.follow_chain();
         self.look_up_routes();
-        self.count_uplinks();
+        self.check_uplinks();
         self.list_keys();
         self.shared.tokens_digest.store(Some(self.config.tokens_digest.clone().into()));
         self.shared.certificate_expiry_s.store(self.config.expiry.map(|it| it.0.as_second().into()));
@@ -97,7 +98,7 @@ impl Chores {
                 }
                 self.links.iter_mut().for_each(Links::close_stuck_queues);
                 self.set_dead_hosts_aside();
-                self.count_uplinks();
+                self.check_uplinks();
                 next_round = clock::mono() + ROUND;
             }
         }
@@ -110,9 +111,10 @@ impl Chores {
         self.save_estimates();
     }
 
-    fn count_uplinks(&mut self) {
-        let has_several = self.uplinks.as_mut().is_some_and(|it| it.has_several(self.venue.roster()));
-        self.shared.has_several_uplinks.store(has_several, Ordering::Relaxed);
+    fn check_uplinks(&mut self) {
+        let (now, roster) = (clock::mono(), self.venue.roster());
+        let doubt = self.uplinks.as_mut().map_or(Some(UplinkDoubt::Unchecked), |it| it.doubt(now, roster));
+        self.shared.uplink_doubt.store(Arc::new(doubt));
     }
 
     fn set_dead_hosts_aside(&self) {

@@ -57,7 +57,7 @@ impl Network {
             .map_while(|_| socket.sending_twin().ok())
             .collect();
         let source = *translation.map_or(public, |translation| translation.local).ip();
-        let raw = Some((RawSocket::bind(source).context("cannot open a raw socket")?, source));
+        let raw = Some((RawSocket::open().context("cannot open a raw socket")?, source));
         let from = SocketAddrV4::new(source, port);
         let uplinks = UplinkWatch::open(from);
         let wire = Arc::new(Wire { socket, twins, raw, links: Default::default(), queues });

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use evencast_proto::fairness::Host;
+use evencast_proto::fairness::{Host, UplinkDoubt};
 use evencast_types::Instant;
 
 use crate::sender::{LATENESS_BOUNDS_US, Lateness, SenderCounters};
@@ -97,17 +97,17 @@ impl Overload {
             && sum(|it| it.stalled) * LATE_ONE_IN >= sum(|it| it.all)
     }
 
-    pub fn host(&self, has_several_uplinks: bool) -> Host {
+    pub fn host(&self, uplink_doubt: Option<UplinkDoubt>) -> Host {
         Host {
             sends_late: self.sends_late || self.keeps_stalling(),
             queues_for_link: self.link_queues.1.is_some(),
-            has_several_uplinks,
+            uplink_doubt,
         }
     }
 
     /// Copies leave this host later than they were booked for.
     pub fn is_late(&self) -> bool {
-        self.host(false) != Host::default()
+        self.host(None) != Host::default()
     }
 }
 

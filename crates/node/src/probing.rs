@@ -1,22 +1,19 @@
 //! The raw socket by which a daemon times routers.
 
 use std::io::ErrorKind;
-use std::net::{Ipv4Addr, SocketAddrV4};
 use std::os::fd::{AsFd, BorrowedFd};
 
 use anyhow::anyhow;
 use evencast_distance::Probe;
-use evencast_sys::host::{PACKET_HEADER_BYTES, ProbeSocket, Routes, clock};
+use evencast_sys::host::{ProbeSocket, clock};
 use evencast_types::Instant;
 
 use crate::status::SocketCounters;
-use crate::translation::{PROTOCOL, SOURCE, SOURCE_PORT, Translation, UDP};
+use crate::translation::Translation;
 
 pub struct Probing {
     socket: ProbeSocket,
     translation: Option<Translation>,
-    /// The node's own port, whose uplink every copy takes.
-    by_ports: Option<(Routes, u16)>,
 }
 
 impl Probing {
@@ -28,15 +25,12 @@ impl Probing {
             ),
             _ => anyhow!(error).context("cannot open a raw socket"),
         })?;
-        Ok(Self { socket, translation, by_ports: None })
+        Ok(Self { socket, translation })
     }
 
     /// From now on, probes take the uplinks of the UDP socket at `port`.
     pub fn follow_port(&mut self, port: u16) {
-        let routes = Routes::open().inspect_err(|error| {
-            tracing::warn!("probes cannot follow routes that depend on ports, for want of netlink: {error}")
-        });
-        self.by_ports = routes.ok().map(|routes| (routes, port));
+        self.socket.follow_port(port);
     }
 
     pub fn receive(&mut self, counters: &mut SocketCounters, mut handle: impl FnMut(Instant, &[u8])) {
@@ -56,26 +50,11 @@ impl Probing {
     /// Returns when it left. To the estimator, a probe that could not be sent is one that was lost.
     pub fn send(&mut self, mut probe: Probe, counters: &mut SocketCounters) -> Instant {
         self.translation.iter().for_each(|translation| translation.make_local(&mut probe.packet));
-        let uplink = self.by_ports.as_ref().and_then(|(routes, port)| {
-            let (from, to) = flow_of(&probe.packet, *port)?;
-            routes.steering(from, to)
-        });
-        let sent = self.socket.send_by(uplink, &probe.packet);
+        let sent = self.socket.send(&probe.packet);
         counters.probes_sent += u64::from(sent.is_ok());
         counters.probes_refused_by_kernel += u64::from(sent.is_err());
         sent.unwrap_or_else(|_| clock::mono())
     }
-}
-
-/// The datagrams of the socket at `port` that a probe stands for. An echo has no ports, so its target is taken to have the same one.
-fn flow_of(probe: &[u8], port: u16) -> Option<(SocketAddrV4, SocketAddrV4)> {
-    let header = probe.first_chunk::<PACKET_HEADER_BYTES>()?;
-    let end = |nth: usize| {
-        let address = Ipv4Addr::from(*header[SOURCE + 4 * nth..].first_chunk::<4>()?);
-        let written = u16::from_be_bytes(*header[SOURCE_PORT + 2 * nth..].first_chunk()?);
-        Some(SocketAddrV4::new(address, if header[PROTOCOL] == UDP { written } else { port }))
-    };
-    Some((SocketAddrV4::new(*end(0)?.ip(), port), end(1)?))
 }
 
 impl AsFd for Probing {
@@ -86,9 +65,11 @@ impl AsFd for Probing {
 
 #[cfg(test)]
 pub(crate) mod tests {
+    use std::net::{Ipv4Addr, SocketAddrV4};
     use std::process::Command;
 
     use evencast_distance::packet::{Tag, echo_probe, udp_probe};
+    use evencast_netns::{FrameSender, Namespace, Netlink};
 
     use super::*;
 
@@ -117,6 +98,35 @@ pub(crate) mod tests {
             .collect()
     }
 
+    /// A packet for this host, with its checksums.
+    pub fn icmp(from: [u8; 4], message: &[u8]) -> Vec<u8> {
+        let summed = |mut bytes: Vec<u8>, at: usize| {
+            let sum: u32 = bytes.as_chunks().0.iter().map(|&it| u32::from(u16::from_be_bytes(it))).sum();
+            bytes[at..at + 2].copy_from_slice(&(0xffff - (sum % 0xffff) as u16).to_be_bytes());
+            bytes
+        };
+        let header =
+            [&[0x45, 0, 0, 20 + message.len() as u8, 0, 0, 0, 0, 64, 1, 0, 0][..], &from, &[192, 0, 2, 9]];
+        [summed(header.concat(), 10), summed(message.into(), 2)].concat()
+    }
+
+    /// In the gateway's name, it sends this host's packets for `target` to 192.0.2.66.
+    pub fn redirect(target: [u8; 4]) -> Vec<u8> {
+        ip("neighbour replace 192.0.2.66 dev out lladdr 02:00:00:00:00:42 nud stale");
+        let quoted = echo_probe(*from(0).ip(), target.into(), 5, Tag(77));
+        icmp([192, 0, 2, 1], &[&[5, 1, 0, 0, 192, 0, 2, 66][..], &quoted[..20], &[0; 8]].concat())
+    }
+
+    /// The kernel then routes `target` by that redirect.
+    pub fn take_a_redirect(target: [u8; 4]) {
+        let far = Netlink::open(&Namespace::current().unwrap()).unwrap().index_of("far").unwrap();
+        ip("link set out address 02:00:00:00:00:09");
+        let frame = [&[2, 0, 0, 0, 0, 9, 2, 0, 0, 0, 0, 66, 8, 0][..], &redirect(target)].concat();
+        FrameSender::open().unwrap().send([(far, &frame[..])]);
+        let ask = format!("route get {} from 192.0.2.9", Ipv4Addr::from(target));
+        assert!(ip(&ask).contains("via 192.0.2.66"), "the kernel took no redirect");
+    }
+
     const TO: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(198, 51, 100, 7), 7401);
 
     fn from(port: u16) -> SocketAddrV4 {
@@ -136,6 +146,22 @@ pub(crate) mod tests {
             let probe = Probe { packet, ..Probe::datagram(from(0), TO, &[]) };
             gateways_taken(|| _ = probing.send(probe, &mut SocketCounters::default()))
         })
+    }
+
+    #[test]
+    fn no_redirect_moves_a_probe() {
+        if !evencast_netns::in_isolation() {
+            return;
+        }
+        join_a_link();
+        take_a_redirect(TO.ip().octets());
+        assert_eq!(gateways_of_probes(), [["192.0.2.1"]; 3]);
+
+        // This table routes the gateway's own address through the gateway.
+        ip("route add default via 192.0.2.1 table 100");
+        ip("rule add from 192.0.2.9 table 100");
+        take_a_redirect([192, 0, 2, 1]);
+        assert_eq!(gateways_of_probes(), [["192.0.2.1"]; 3]);
     }
 
     #[test]

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
 use arc_swap::{ArcSwap, ArcSwapOption};
+use evencast_proto::fairness::UplinkDoubt;
 use evencast_proto::post::FleetPlan;
 use evencast_sys::host::{Seat, WakeFd};
 use evencast_types::{NodeId, Roster};
@@ -24,7 +25,7 @@ pub struct Shared {
     pub is_stopping: AtomicBool,
     pub durable: AtomicU64,
     /// This host's probes may leave by another uplink than its copies.
-    pub has_several_uplinks: AtomicBool,
+    pub uplink_doubt: ArcSwap<Option<UplinkDoubt>>,
     /// A roster that the core has not yet taken.
     pub roster: ArcSwapOption<Roster>,
     /// Why the venue file as it stands is not in use.
@@ -71,7 +72,7 @@ impl Shared {
             has_moved_seat: AtomicBool::new(false),
             is_stopping,
             durable,
-            has_several_uplinks: AtomicBool::new(false),
+            uplink_doubt: ArcSwap::default(),
             roster,
             roster_error,
             config_error: Default::default(),

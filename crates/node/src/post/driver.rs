@@ -132,8 +132,8 @@ impl Driver {
     fn report(&mut self, now: Instant, counters: &SocketCounters, totals: &mut Embargo<Totals>) {
         let (sender, lateness) = self.sender.counters();
         self.overload.judge(now, || (sender.clone(), lateness.clone()));
-        self.status.has_several_uplinks = self.shared.has_several_uplinks.load(Ordering::Relaxed);
-        self.post.set_late(self.overload.is_late() || self.status.has_several_uplinks);
+        self.status.uplink_doubt = **self.shared.uplink_doubt.load();
+        self.post.set_late(self.overload.is_late() || self.status.uplink_doubt.is_some());
         let dropped = self.shared.wire.socket.dropped().unwrap_or(0).into();
         let sockets = SocketCounters { datagrams_dropped_by_kernel: dropped, ..counters.clone() };
         let sample = Totals { owners: self.post.status(now), sender, lateness, sockets };

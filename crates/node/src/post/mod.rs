@@ -129,7 +129,7 @@ fn blank_status(config: &PostConfig, roster: &Roster, key: PublicKey) -> Status 
         key: key.to_string(),
         uptime_s: 0,
         clock: ClockState::default(),
-        has_several_uplinks: false,
+        uplink_doubt: None,
         roster_error: None,
         config_error: None,
         totals: Totals::default(),

@@ -3,6 +3,7 @@
 use std::net::SocketAddrV4;
 
 use arc_swap::ArcSwapOption;
+use evencast_proto::fairness::UplinkDoubt;
 use evencast_proto::post::{ClockState, Fitness, MOST_QUEUE, ServiceStatus};
 use evencast_types::Instant;
 use serde::{Deserialize, Serialize};
@@ -18,9 +19,9 @@ pub struct Status {
     pub key: String,
     pub uptime_s: u64,
     pub clock: ClockState,
-    /// Its probes may leave by another uplink than its copies, so its owners count its peers as late.
+    /// Its probes may not time the route of its copies, so its owners count its peers as late.
     #[serde(default)]
-    pub has_several_uplinks: bool,
+    pub uplink_doubt: Option<UplinkDoubt>,
     /// The roster has a site for its address, so its own link can be held to a vouched length.
     pub is_listed: bool,
     /// Why the venue file as it stands is not in use.
@@ -44,8 +45,8 @@ impl Status {
             Some("Nothing comes from its owners.".into())
         } else if let Some((owner, standing)) = unfit {
             Some(format!("Node {owner} does not use it: {standing}."))
-        } else if self.has_several_uplinks {
-            Some(format!("It may send late: {}.", evencast_proto::fairness::SEVERAL_UPLINKS))
+        } else if let Some(doubt) = self.uplink_doubt {
+            Some(format!("It may send late: {doubt}."))
         } else if owners.iter().any(|it| it.is_late) {
             Some("It sends late. It needs a quicker link, or cores of its own.".into())
         } else {

@@ -32,7 +32,7 @@ pub struct Wire {
     pub socket: UdpSocket,
     /// By rank. A thread with none sends on `socket`.
     pub twins: Vec<UdpSocket>,
-    /// For copies that leave from another port, and the address that they leave from.
+    /// For copies that are steered or leave from another port, and the address that they leave from.
     pub raw: Option<(RawSocket, Ipv4Addr)>,
     pub links: ArcSwap<LinkTable>,
     /// By rank.
@@ -49,10 +49,8 @@ pub struct Queue(pub Mutex<Option<XdpSocket>>);
 enum Egress {
     /// The bytes are an IPv4 packet.
     Link(NextHop, SocketAddrV4),
-    /// The same, from another source port, for the kernel to route.
-    Raw(SocketAddrV4),
-    /// The same, from any port, for the kernel to put on this uplink.
-    Steered(Uplink, SocketAddrV4),
+    /// The same, from any port, for the kernel to put on this uplink, or else to route.
+    Raw(Option<Uplink>, SocketAddrV4),
     /// The bytes are a datagram.
     Udp(SocketAddrV4),
 }
@@ -85,7 +83,7 @@ impl Packets {
 pub struct Outlet {
     wire: Arc<Wire>,
     rank: usize,
-    /// Either every thread has one, or every copy goes by the UDP socket.
+    /// Either every thread has one, or every copy goes through the kernel's stack.
     link: Option<LinkSocket>,
     datagram: Datagram,
     /// At most a group.
@@ -149,8 +147,8 @@ impl Outlet {
         let other_source = self.wire.raw.as_ref().zip(port).map(|(raw, port)| SocketAddrV4::new(raw.1, port));
         let hop = links.hops.get(place).copied().flatten().filter(|it| it.0 == to && self.link.is_some());
         let way = (hop.map(|(_, hop)| Egress::Link(hop, to)))
-            .or_else(|| steering().map(|(_, uplink)| Egress::Steered(uplink, to)))
-            .or(other_source.map(|_| Egress::Raw(to)));
+            .or_else(|| steering().map(|(_, uplink)| Egress::Raw(Some(uplink), to)))
+            .or(other_source.map(|_| Egress::Raw(None, to)));
         match way.zip(other_source.or(links.from)) {
             Some((way, from)) => self.ready.push(way, [&packet_header(from, to, length), datagram]),
             None => self.ready.push(Egress::Udp(to), [&[], datagram]),
@@ -193,7 +191,7 @@ impl Outlet {
                     Fate::ByQueue
                 }
                 Egress::Link(..) if self.link.is_some() => Fate::ByLink,
-                Egress::Raw(_) | Egress::Steered(..) => Fate::ByRaw,
+                Egress::Raw(..) => Fate::ByRaw,
                 _ => Fate::ByUdp,
             };
         }
@@ -213,34 +211,21 @@ impl Outlet {
         if let Some(link) = &self.link {
             let packets = copies(planned, &[Fate::ByLink]).filter_map(|(way, packet)| match way {
                 Egress::Link(hop, _) => Some((hop, packet)),
-                Egress::Raw(_) | Egress::Steered(..) | Egress::Udp(_) => None,
+                Egress::Raw(..) | Egress::Udp(_) => None,
             });
             link.send(packets, |nth| divert(&[Fate::ByLink], nth));
         }
         if let Some((raw, _)) = &self.wire.raw {
-            let routed = || {
-                self.ready.iter().enumerate().filter_map(|(at, (way, packet))| match way {
-                    Egress::Raw(to) => Some((at, (to, packet))),
-                    Egress::Link(..) | Egress::Steered(..) | Egress::Udp(_) => None,
-                })
-            };
-            raw.send(routed().map(|it| it.1), |nth| {
-                routed().nth(nth).into_iter().for_each(|it| fates[it.0] = Fate::Diverted)
+            let packets = copies(planned, &[Fate::ByRaw]).filter_map(|(way, packet)| match way {
+                Egress::Raw(uplink, _) => Some((uplink, packet)),
+                Egress::Link(..) | Egress::Udp(_) => None,
             });
-            for ((way, packet), fate) in self.ready.iter().zip(&mut fates) {
-                if let Egress::Steered(uplink, _) = way
-                    && raw.send_by(uplink, packet).is_err()
-                {
-                    *fate = Fate::Diverted;
-                }
-            }
+            raw.send(packets, |nth| divert(&[Fate::ByRaw], nth));
         }
         const BY_UDP: &[Fate] = &[Fate::ByUdp, Fate::Diverted];
         let (tried, socket) = (fates, self.udp());
         let datagrams = copies(tried, BY_UDP).map(|(way, bytes)| match way {
-            Egress::Link(_, to) | Egress::Raw(to) | Egress::Steered(_, to) => {
-                (to, &bytes[PACKET_HEADER_BYTES..])
-            }
+            Egress::Link(_, to) | Egress::Raw(_, to) => (to, &bytes[PACKET_HEADER_BYTES..]),
             Egress::Udp(to) => (to, bytes),
         });
         socket.send_noting(datagrams, |nth| {

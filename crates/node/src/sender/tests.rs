@@ -11,7 +11,7 @@ use super::copies::{Copies, Datagram};
 use super::outlet::{Fate, GROUP, Outlet};
 use super::{LinkTable, Plan, Queue, Sender, Wire};
 use crate::links::Links;
-use crate::probing::tests::{gateways_taken, ip, join_a_link};
+use crate::probing::tests::{gateways_taken, ip, join_a_link, take_a_redirect};
 
 const RACED_PORT: u16 = 61_000;
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -127,7 +127,7 @@ fn sorted<T: Ord>(mut items: Vec<T>) -> Vec<T> {
 /// Sends one copy to each of `peers`, by the routes as they are now.
 fn send_raced(from: SocketAddrV4, peers: &[SocketAddrV4]) {
     let wire = Arc::new(Wire {
-        raw: Some((RawSocket::bind(*from.ip()).unwrap(), *from.ip())),
+        raw: Some((RawSocket::open().unwrap(), *from.ip())),
         socket: UdpSocket::bind(from).unwrap(),
         links: Default::default(),
         queues: Vec::new(),
@@ -189,6 +189,17 @@ fn every_copy_takes_one_gateway_where_a_port_or_a_hash_picks_the_uplink() {
         let send = || send_raced("192.0.2.9:7400".parse().unwrap(), &peers);
         assert_eq!(gateways_taken(send), taken, "{changes}");
     }
+}
+
+#[test]
+fn no_redirect_moves_a_copy() {
+    if !evencast_netns::in_isolation() {
+        return;
+    }
+    join_a_link();
+    take_a_redirect([198, 51, 100, 7]);
+    let send = || send_raced("192.0.2.9:7400".parse().unwrap(), &["198.51.100.7:7400".parse().unwrap()]);
+    assert_eq!(gateways_taken(send), ["192.0.2.1"]);
 }
 
 #[test]

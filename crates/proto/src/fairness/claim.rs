@@ -8,14 +8,11 @@ use std::time::Duration;
 use evencast_distance::Readiness;
 use serde::{Deserialize, Serialize};
 
-use super::Spread;
 use super::shortfall::{Shortfall, is_too_wide};
+use super::{Spread, UplinkDoubt};
 
 /// A receipt must reach the clerks about this long before its instant, and the hold allows for a sync of only 2 ms.
 const SLOW_SYNC: Duration = Duration::from_millis(10);
-
-pub const SEVERAL_UPLINKS: &str = "a multipath route or a firewall's mark picks this host's uplink, so its copies \
-    may not go the way that was timed; give its address one next hop, by an `ip rule from` that comes first";
 
 /// What a node says of its own orders.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,7 +46,7 @@ pub struct Host {
     pub sends_late: bool,
     /// They wait below the system call for the card to take them.
     pub queues_for_link: bool,
-    pub has_several_uplinks: bool,
+    pub uplink_doubt: Option<UplinkDoubt>,
 }
 
 /// All that bears on the claim.
@@ -78,7 +75,7 @@ pub(crate) struct Grounds<'a> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reason {
     Estimates(&'static str),
-    SeveralUplinks,
+    OwnLink(UplinkDoubt),
     Lenders,
     Posts,
     Uplink,
@@ -108,7 +105,7 @@ impl Grounds<'_> {
             (unreached > 0 && is_too_wide(late + unreached, peers)).then_some(Reason::Unreached(unreached)),
             (self.missed_by > 0).then_some(Reason::Missed(self.missed_by)),
             spread.proven_us.filter(|_| spread.is_uneven).map(|us| Reason::Spread { us, uses_posts }),
-            host.has_several_uplinks.then_some(Reason::SeveralUplinks),
+            host.uplink_doubt.map(Reason::OwnLink),
             host.sends_late.then_some(Reason::SendsLate),
             host.queues_for_link.then_some(Reason::QueuesForLink),
             self.is_placed_late.then_some(Reason::PlacedLate { usual_sync: self.usual_sync }),
@@ -121,7 +118,7 @@ impl Grounds<'_> {
             return Claim::Surveying;
         }
         self.reasons().fold(Claim::Fair, |claim, reason| match reason {
-            Reason::Estimates(_) | Reason::SeveralUplinks if claim != Claim::Degraded => Claim::Unknown,
+            Reason::Estimates(_) | Reason::OwnLink(_) if claim != Claim::Degraded => Claim::Unknown,
             _ => Claim::Degraded,
         })
     }
@@ -134,7 +131,7 @@ impl fmt::Display for Reason {
             Self::Estimates(why) => {
                 return write!(out, "{why}; `evencast peers --late` shows who is served late, and why");
             }
-            Self::SeveralUplinks => SEVERAL_UPLINKS,
+            Self::OwnLink(doubt) => return doubt.fmt(out),
             Self::Lenders => "borrowed posts do not serve it in full; `evencast posts` says why",
             Self::Posts => "its posts serve some peers late; `evencast posts` says why",
             Self::Uplink => {

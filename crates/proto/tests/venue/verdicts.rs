@@ -123,7 +123,8 @@ fn a_peer_past_the_longest_delay_is_late_and_is_told_why() {
 #[test]
 fn a_doubt_is_unknown_and_what_the_host_has_seen_is_degraded() {
     let mut net = venue(Account::default());
-    let unsure = Host { has_several_uplinks: true, ..Host::default() };
+    let unsure =
+        Host { uplink_doubt: Some(evencast_proto::fairness::UplinkDoubt::Several), ..Host::default() };
     for (host, claim) in [
         (unsure, Claim::Unknown),
         (Host { sends_late: true, ..unsure }, Claim::Degraded),

@@ -33,21 +33,24 @@ impl LinkSocket {
         packets: impl IntoIterator<Item = (NextHop, &'a [u8])>,
         note_refused: impl FnMut(usize),
     ) -> SendReport {
-        let named = packets.into_iter().map(|(hop, bytes)| {
-            let mut name = libc::sockaddr_ll {
-                sll_family: libc::AF_PACKET as u16,
-                sll_protocol: (libc::ETH_P_IP as u16).to_be(),
-                sll_ifindex: hop.link as i32,
-                sll_hatype: 0,
-                sll_pkttype: 0,
-                sll_halen: hop.mac.len() as u8,
-                sll_addr: [0; 8],
-            };
-            name.sll_addr[..hop.mac.len()].copy_from_slice(&hop.mac);
-            (name, bytes)
-        });
+        let named =
+            packets.into_iter().map(|(hop, bytes)| (link_name(hop.link, libc::ETH_P_IP, hop.mac), bytes));
         send_each_noting(self.0.as_fd(), named, note_refused)
     }
+}
+
+pub(super) fn link_name(link: u32, protocol: i32, mac: [u8; 6]) -> libc::sockaddr_ll {
+    let mut name = libc::sockaddr_ll {
+        sll_family: libc::AF_PACKET as u16,
+        sll_protocol: (protocol as u16).to_be(),
+        sll_ifindex: link as i32,
+        sll_hatype: 0,
+        sll_pkttype: 0,
+        sll_halen: mac.len() as u8,
+        sll_addr: [0; 8],
+    };
+    name.sll_addr[..mac.len()].copy_from_slice(&mac);
+    name
 }
 
 impl AsFd for LinkSocket {

@@ -2,8 +2,11 @@
 
 pub mod checks;
 pub mod clock;
+mod filter;
+mod gateway;
 mod inbox;
 mod link;
+mod neighbours;
 pub mod option;
 mod placement;
 mod probe;
@@ -18,13 +21,14 @@ pub mod udp;
 mod wait;
 mod xdp;
 
+pub use gateway::{Gateway, GatewayWatch};
 pub use inbox::{Inbox, Received};
 pub use link::{LinkSocket, PACKET_HEADER_BYTES, packet_header};
+pub use neighbours::unresolved_neighbours;
 pub use placement::{Seat, allow_huge_pages, lower_priority};
 pub use probe::ProbeSocket;
 pub use raw::RawSocket;
 pub use routes::{Exit, NextHop, Routes, Uplink};
-pub use siding::unresolved_neighbours;
 pub use signals::{Request, Signals};
 pub use steering::Share;
 pub use udp::{SendReport, UdpSocket};

@@ -37,6 +37,11 @@ pub(super) unsafe fn get<T: Copy>(socket: &impl AsFd, level: i32, name: i32) -> 
     }
 }
 
+/// Anyone can forge "fragmentation needed".
+pub(super) fn ignore_path_mtu(socket: &Socket) -> io::Result<()> {
+    set(socket, libc::IPPROTO_IP, libc::IP_MTU_DISCOVER, libc::IP_PMTUDISC_PROBE)
+}
+
 /// Asks for buffers of `bytes` each way. Without `CAP_NET_ADMIN` the sysctls cap them.
 pub(super) fn grow_buffers(socket: &Socket, bytes: usize) -> io::Result<()> {
     if setsockopt(socket, sockopt::RcvBufForce, &bytes).is_err() {

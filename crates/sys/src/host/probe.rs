@@ -8,7 +8,8 @@ use evencast_types::Instant;
 use socket2::{Domain, Protocol, Socket, Type};
 
 use super::inbox::Inbox;
-use super::routes::Uplink;
+use super::link::PACKET_HEADER_BYTES;
+use super::routes::Routes;
 use super::{clock, option, raw};
 
 /// `ICMP_FILTER` of `linux/icmp.h`: a mask of the ICMP types to drop.
@@ -21,20 +22,50 @@ pub struct ProbeSocket {
     socket: Socket,
     replies: Inbox,
     departures: Inbox,
+    /// Absent for want of netlink.
+    routes: Option<Routes>,
+    /// The port whose datagrams the probes stand for.
+    port: Option<u16>,
+}
+
+/// It hears only what can answer a probe.
+pub(super) fn hear_replies(socket: &Socket) -> io::Result<()> {
+    option::set(socket, libc::SOL_RAW, ICMP_FILTER, !WANTED_TYPES)
+}
+
+/// The datagrams that a probe stands for. An echo has no ports, so both of its ends are taken to have `port`.
+fn flow_of(probe: &[u8], port: Option<u16>) -> Option<(SocketAddrV4, SocketAddrV4)> {
+    const PROTOCOL: usize = 9;
+    const SOURCE: usize = 12;
+    const SOURCE_PORT: usize = 20;
+    let header = probe.first_chunk::<PACKET_HEADER_BYTES>()?;
+    let end = |nth: usize| {
+        let address = Ipv4Addr::from(*header[SOURCE + 4 * nth..].first_chunk::<4>()?);
+        let written = u16::from_be_bytes(*header[SOURCE_PORT + 2 * nth..].first_chunk()?);
+        let is_udp = header[PROTOCOL] == libc::IPPROTO_UDP as u8;
+        Some(SocketAddrV4::new(address, if is_udp { written } else { port.unwrap_or(0) }))
+    };
+    let from = end(0)?;
+    Some((SocketAddrV4::new(*from.ip(), port.unwrap_or(from.port())), end(1)?))
 }
 
 impl ProbeSocket {
     pub fn open() -> io::Result<Self> {
-        let socket = Socket::new(Domain::IPV4, Type::RAW.nonblocking(), Some(Protocol::ICMPV4))?;
-        socket.set_header_included_v4(true)?;
-        option::set(&socket, libc::SOL_RAW, ICMP_FILTER, !WANTED_TYPES)?;
+        let socket = raw::open(Protocol::ICMPV4)?;
+        hear_replies(&socket)?;
         let stamps = libc::SOF_TIMESTAMPING_SOFTWARE
             | libc::SOF_TIMESTAMPING_RX_SOFTWARE
             | libc::SOF_TIMESTAMPING_TX_SOFTWARE
             | libc::SOF_TIMESTAMPING_OPT_TSONLY;
         option::set(&socket, libc::SOL_SOCKET, libc::SO_TIMESTAMPING, stamps)?;
         option::grow_buffers(&socket, 1 << 20)?;
-        Ok(Self { socket, replies: Inbox::new(16, 1500), departures: Inbox::new(2, 1) })
+        let (replies, departures) = (Inbox::new(16, 1500), Inbox::new(2, 1));
+        Ok(Self { socket, replies, departures, routes: Routes::open().ok(), port: None })
+    }
+
+    /// From now on, probes take the uplinks of the UDP socket at `port`, whatever their own ports.
+    pub fn follow_port(&mut self, port: u16) {
+        self.port = Some(port);
     }
 
     /// The address that this host's packets to `target` come from. Nothing is sent.
@@ -47,18 +78,15 @@ impl ProbeSocket {
     /// Sends a whole IPv4 packet, and returns when the driver took it. The kernel fills in the
     /// header's checksum and total length, and its id and source where they are zero.
     ///
-    /// It is routed by its source as well as its target, so it takes the uplink of that address's datagrams.
+    /// It is steered as a timed copy between the same addresses is.
     ///
     /// If the packet is queued, the time of the call is returned: that sample then comes out long,
     /// like any other that met a queue.
     pub fn send(&mut self, packet: &[u8]) -> io::Result<Instant> {
-        self.send_by(None, packet)
-    }
-
-    /// As `send`, but by `uplink` if there is one.
-    pub fn send_by(&mut self, uplink: Option<Uplink>, packet: &[u8]) -> io::Result<Instant> {
+        let flow = self.routes.as_ref().zip(flow_of(packet, self.port));
+        let uplink = flow.and_then(|(routes, (from, to))| routes.steering(from, to));
         let called = clock::mono();
-        raw::send_by(&self.socket, uplink, packet)?;
+        raw::send_one(&self.socket, uplink, packet)?;
         Ok(self.take_departures().filter(|&left| left >= called).unwrap_or(called))
     }
 

@@ -1,68 +1,98 @@
-//! UDP datagrams from any source port, routed by the kernel.
+//! Whole IPv4 packets, from any source port, that leave by a given uplink.
 
-use std::io::{self, IoSlice};
+use std::io;
 use std::net::{Ipv4Addr, SocketAddrV4};
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::os::fd::{AsFd, BorrowedFd};
 
-use nix::sys::socket::{ControlMessage, MsgFlags, SockaddrIn, sendmsg};
 use socket2::{Domain, Protocol, Socket, Type};
 
 use super::option;
 use super::option::WANTED_BUFFER_BYTES;
 use super::routes::Uplink;
-use super::udp::{SendReport, name_of, send_each_noting};
+use super::udp::{Destination, SendReport, name_of, send_each_noting, send_groups};
 
 /// It only sends, and never blocks. Opening one needs `CAP_NET_RAW`.
 #[derive(Debug)]
 pub struct RawSocket(Socket);
 
 impl RawSocket {
-    /// Its packets take the uplink of `source`.
-    pub fn bind(source: Ipv4Addr) -> io::Result<Self> {
-        let socket =
-            Socket::new(Domain::IPV4, Type::RAW.nonblocking(), Some(Protocol::from(libc::IPPROTO_RAW)))?;
+    pub fn open() -> io::Result<Self> {
+        let socket = open(Protocol::from(libc::IPPROTO_RAW))?;
         option::grow_buffers(&socket, WANTED_BUFFER_BYTES)?;
-        socket.bind(&SocketAddrV4::new(source, 0).into())?;
         Ok(Self(socket))
     }
 
-    /// Sends whole IPv4 packets in order. One that the kernel refuses is skipped, and `note_refused` is given its place.
+    /// Sends packets in order, each by its uplink, or with none by the route of its source and target. One that the
+    /// kernel refuses is skipped, and `note_refused` is given its place.
     pub fn send<'a>(
         &self,
-        packets: impl IntoIterator<Item = (SocketAddrV4, &'a [u8])>,
+        packets: impl IntoIterator<Item = (Option<Uplink>, &'a [u8])>,
         note_refused: impl FnMut(usize),
     ) -> SendReport {
-        send_each_noting(
-            self.0.as_fd(),
-            packets.into_iter().map(|(to, bytes)| (name_of(to), bytes)),
-            note_refused,
-        )
+        let steered = packets.into_iter().map(|(uplink, packet)| (Steered::new(uplink, packet), packet));
+        send_each_noting(self.0.as_fd(), steered, note_refused)
     }
-
-    pub fn send_by(&self, uplink: Uplink, packet: &[u8]) -> io::Result<()> {
-        send_by(&self.0, Some(uplink), packet)
-    }
-}
-
-/// Sends a whole IPv4 packet by `uplink`, or with none by the route of its source and target.
-pub(super) fn send_by(socket: &Socket, uplink: Option<Uplink>, packet: &[u8]) -> io::Result<()> {
-    let address = |at: usize| packet.get(at..).and_then(<[u8]>::first_chunk::<4>).copied();
-    let (from, to) = address(12).zip(address(16)).ok_or(io::ErrorKind::InvalidInput)?;
-    // Left to itself, the kernel routes a raw packet with no regard to the source in its header.
-    let route = libc::in_pktinfo {
-        ipi_ifindex: uplink.map_or(0, |uplink| uplink.link as i32),
-        ipi_spec_dst: libc::in_addr { s_addr: u32::from_ne_bytes(from) },
-        ipi_addr: libc::in_addr { s_addr: 0 },
-    };
-    // The address in the call only picks the next hop. The header keeps the target.
-    let to = uplink.and_then(|uplink| uplink.gateway).unwrap_or(to.into());
-    let (route, to) = ([ControlMessage::Ipv4PacketInfo(&route)], SockaddrIn::from(SocketAddrV4::new(to, 0)));
-    sendmsg(socket.as_raw_fd(), &[IoSlice::new(packet)], &route, MsgFlags::empty(), Some(&to))?;
-    Ok(())
 }
 
 impl AsFd for RawSocket {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.0.as_fd()
+    }
+}
+
+pub(super) fn open(protocol: Protocol) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::IPV4, Type::RAW.nonblocking(), Some(protocol))?;
+    socket.set_header_included_v4(true)?;
+    option::ignore_path_mtu(&socket)?;
+    Ok(socket)
+}
+
+/// Sends one packet, which does not count among the datagrams whose queue is watched.
+pub(super) fn send_one(socket: &Socket, uplink: Option<Uplink>, packet: &[u8]) -> io::Result<()> {
+    let report =
+        send_groups(socket.as_fd(), [(Steered::new(uplink, packet), packet)].into_iter(), drop, drop);
+    report.last_error.map_or(Ok(()), |error| Err(io::Error::from_raw_os_error(error)))
+}
+
+/// An `IP_PKTINFO` control message.
+#[derive(Clone, Copy)]
+#[repr(C)]
+struct PacketInfo(libc::cmsghdr, libc::in_pktinfo);
+
+#[derive(Clone, Copy)]
+struct Steered {
+    /// It only picks the next hop. The packet's header keeps the target.
+    name: libc::sockaddr_in,
+    info: PacketInfo,
+    is_by_gateway: bool,
+}
+
+impl Steered {
+    fn new(uplink: Option<Uplink>, packet: &[u8]) -> Self {
+        // The kernel refuses a packet that is too short for these.
+        let address = |at: usize| packet.get(at..).and_then(<[u8]>::first_chunk).copied().unwrap_or([0; 4]);
+        let gateway = uplink.and_then(|uplink| uplink.gateway);
+        // SAFETY: C structures of integers, for which zero is valid.
+        let PacketInfo(mut header, mut route) = unsafe { std::mem::zeroed() };
+        header.cmsg_len = (size_of_val(&header) + size_of_val(&route)) as _;
+        (header.cmsg_level, header.cmsg_type) = (libc::IPPROTO_IP, libc::IP_PKTINFO);
+        route.ipi_ifindex = uplink.map_or(0, |uplink| uplink.link as i32);
+        // Left to itself, the kernel routes a raw packet with no regard to the source in its header.
+        route.ipi_spec_dst.s_addr = u32::from_ne_bytes(address(12));
+        let name = name_of(SocketAddrV4::new(gateway.unwrap_or(Ipv4Addr::from(address(16))), 0));
+        Self { name, info: PacketInfo(header, route), is_by_gateway: gateway.is_some() }
+    }
+}
+
+impl Destination for Steered {
+    fn describe(&mut self, header: &mut libc::msghdr) {
+        self.name.describe(header);
+        header.msg_control = (&raw mut self.info).cast();
+        header.msg_controllen = size_of::<PacketInfo>() as _;
+    }
+
+    /// A table with only a default route would route the gateway's own address through it, and take a redirect for that.
+    fn flags(&self) -> i32 {
+        if self.is_by_gateway { libc::MSG_DONTROUTE } else { 0 }
     }
 }

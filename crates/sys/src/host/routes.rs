@@ -28,6 +28,8 @@ const RTMGRP_IPV4_RULE: i32 = 1 << (libc::RTNLGRP_IPV4_RULE - 1);
 const RTMGRP_NEXTHOP: i32 = 1 << (libc::RTNLGRP_NEXTHOP - 1);
 /// The most that the kernel puts in one part of a dump.
 const DUMP_BYTES: usize = 32 << 10;
+/// From linux/in_route.h.
+const RTCF_REDIRECTED: u32 = 0x4_0000;
 /// From linux/nexthop.h, which neither `libc` nor the netlink crates know.
 const RTM_GETNEXTHOP: u16 = 106;
 const NHA_ID: u16 = 1;
@@ -51,7 +53,7 @@ pub struct NextHop {
 }
 
 /// How a packet leaves this host. There is no gateway if its target is on the link.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Uplink {
     pub(super) link: u32,
     pub(super) gateway: Option<Ipv4Addr>,
@@ -65,7 +67,7 @@ pub struct Exit {
     /// Peers on the link itself get none: they are few, and only traffic through the kernel's own
     /// stack keeps their neighbour entries true.
     pub hop: Option<NextHop>,
-    /// The uplink that each packet must be put on, if the kernel would not pick the same one for all.
+    /// The uplink that each packet must be put on, if the kernel might pick another for some.
     pub steering: Option<Uplink>,
 }
 
@@ -83,7 +85,7 @@ fn uplink_of(hop: &RouteNextHop) -> Option<Uplink> {
     for attribute in &hop.attributes {
         match attribute {
             &RouteNextHopAttribute::Gateway(RouteAddress::Inet(address)) => uplink.gateway = Some(address),
-            RouteNextHopAttribute::Via(_) | RouteNextHopAttribute::EncapType(_) => return None,
+            RouteNextHopAttribute::EncapType(_) => return None,
             _ => {}
         }
     }
@@ -142,17 +144,23 @@ impl Routes {
     }
 
     /// The one uplink for all probes and copies to a target, and whether the kernel might send some by another.
-    /// It routes a raw packet with no regard to its protocol or ports, and hashes each flow over a route's next hops.
+    /// It routes a raw packet with no regard to its protocol or ports, hashes each flow over a route's next hops, and
+    /// leaves a gateway at the word of a redirect, which any neighbour can forge.
     fn uplink(&self, from: SocketAddrV4, to: SocketAddrV4) -> Option<(Uplink, bool)> {
-        let hops = self.hops_of_multipath(from, to, (0, 0));
+        let hops = self.hops(from, to, 0, udp_flow(from, to, 0));
         let is_mute =
             |it: &Uplink| it.gateway.is_some_and(|gateway| self.neighbour(it.link, gateway).is_none());
-        if let Some(first) = hops.into_iter().flatten().min_by_key(is_mute) {
-            return Some((first, true));
-        }
-        let uplink = self.route(*from.ip(), *to.ip(), 0, udp_flow(from, to, 0))?;
-        let raw = self.route(*from.ip(), *to.ip(), 0, [RouteAttribute::IpProtocol(IpProtocol::Icmp)]);
-        Some((uplink, Some(uplink) != raw))
+        let [Some(uplink)] = hops[..] else {
+            return hops.into_iter().flatten().min_by_key(is_mute).map(|first| (first, true));
+        };
+        let raw = || self.hops(from, to, 0, [RouteAttribute::IpProtocol(IpProtocol::Icmp)]);
+        Some((uplink, uplink.gateway.is_some() || raw() != hops))
+    }
+
+    /// Whether a redirect has the kernel send the datagrams that are not steered to another gateway.
+    pub fn is_redirected(&self, from: SocketAddrV4, to: SocketAddrV4) -> bool {
+        let route = self.look_up(*from.ip(), *to.ip(), 0, udp_flow(from, to, 0), RouteFlags::empty());
+        route.is_some_and(|it| it.header.flags.bits() & RTCF_REDIRECTED != 0)
     }
 
     /// The first of `targets` whose packets may leave by one of several uplinks, as a multipath hash or a firewall's
@@ -164,41 +172,53 @@ impl Routes {
     ) -> Option<SocketAddrV4> {
         let marks = self.marks();
         targets.find(|&to| {
-            let is_split = |mark| self.hops_of_multipath(from, to, mark).len() > 1;
-            let uplink = |(mark, tos)| self.route(*from.ip(), *to.ip(), tos, udp_flow(from, to, mark));
-            let differs = |mark| uplink(mark).is_some_and(|it| Some(it) != uplink((0, 0)));
-            is_split((0, 0)) || marks.iter().any(|&mark| is_split(mark) || differs(mark))
+            let hops = |(mark, tos)| self.hops(from, to, tos, udp_flow(from, to, mark));
+            let unmarked = hops((0, 0));
+            let differs = |marked: Vec<_>| !matches!(marked[..], [] | [None]) && marked != unmarked;
+            unmarked.len() > 1 || marks.iter().copied().map(hops).any(differs)
         })
     }
 
-    /// Empty for a plain route. A next hop that is down, or that wraps its packets, is `None`.
-    fn hops_of_multipath(
+    /// The next hops of the routing table's entry, which no redirect changes. One that is down, or that wraps its
+    /// packets, is `None`.
+    fn hops(
         &self,
         from: SocketAddrV4,
         to: SocketAddrV4,
-        (mark, tos): (u32, u8),
+        tos: u8,
+        flow: impl IntoIterator<Item = RouteAttribute>,
     ) -> Vec<Option<Uplink>> {
-        let entry = self.look_up(*from.ip(), *to.ip(), tos, udp_flow(from, to, mark), RouteFlags::FibMatch);
-        let hops = |attribute| match attribute {
-            RouteAttribute::MultiPath(hops) => Some(hops.iter().map(uplink_of).collect()),
-            // Without `nexthop_compat_mode`, the kernel gives nothing but this number.
-            RouteAttribute::NhId(id) => self.hops_of_group(id),
-            _ => None,
-        };
-        entry.and_then(|it| it.attributes.into_iter().find_map(hops)).unwrap_or_default()
+        let entry = self.look_up(*from.ip(), *to.ip(), tos, flow, RouteFlags::FibMatch);
+        let (mut link, mut gateway) = (None, None);
+        for attribute in
+            entry.into_iter().filter(|it| it.header.kind == RouteType::Unicast).flat_map(|it| it.attributes)
+        {
+            match attribute {
+                RouteAttribute::MultiPath(hops) => return hops.iter().map(uplink_of).collect(),
+                // Without `nexthop_compat_mode`, the kernel gives nothing but this number.
+                RouteAttribute::NhId(id) => return self.hops_of_object(id),
+                RouteAttribute::Oif(index) => link = Some(index),
+                RouteAttribute::Gateway(RouteAddress::Inet(address)) => gateway = Some(address),
+                RouteAttribute::EncapType(_) => return vec![None],
+                _ => {}
+            }
+        }
+        Vec::from_iter(link.map(|link| Some(Uplink { link, gateway })))
     }
 
     /// The kernel takes a next hop out of its groups when its link goes down.
-    fn hops_of_group(&self, id: u32) -> Option<Vec<Option<Uplink>>> {
-        let uplink = |entry: &[u8]| {
-            let object = self.next_hop_object(u32::from_ne_bytes(*entry.first_chunk()?))?;
-            let word = |kind| object.get(&kind)?.first_chunk::<4>().copied();
-            let gateway = object.get(&NHA_GATEWAY).map(|it| <[u8; 4]>::try_from(&it[..])).transpose().ok()?;
-            let uplink =
-                Uplink { link: u32::from_ne_bytes(word(NHA_OIF)?), gateway: gateway.map(Ipv4Addr::from) };
-            (!object.contains_key(&NHA_ENCAP_TYPE)).then_some(uplink)
+    fn hops_of_object(&self, id: u32) -> Vec<Option<Uplink>> {
+        let uplink = |object: HashMap<u16, Vec<u8>>| {
+            let word = |kind| <[u8; 4]>::try_from(&object.get(&kind)?[..]).ok();
+            let (link, gateway) = (u32::from_ne_bytes(word(NHA_OIF)?), word(NHA_GATEWAY).map(Ipv4Addr::from));
+            (!object.contains_key(&NHA_ENCAP_TYPE)).then_some(Uplink { link, gateway })
         };
-        Some(self.next_hop_object(id)?.get(&NHA_GROUP)?.chunks(GROUP_ENTRY_BYTES).map(uplink).collect())
+        let member = |entry: &[u8]| uplink(self.next_hop_object(u32::from_ne_bytes(*entry.first_chunk()?))?);
+        let Some(object) = self.next_hop_object(id) else { return Vec::new() };
+        match object.get(&NHA_GROUP) {
+            Some(group) => group.chunks(GROUP_ENTRY_BYTES).map(member).collect(),
+            None => vec![uplink(object)],
+        }
     }
 
     /// Its attributes, by kind.
@@ -248,7 +268,7 @@ impl Routes {
         marks.into_iter().map(|mark| (mark, 0)).chain(by_tos).collect()
     }
 
-    fn own_mac(&self, link: u32) -> Option<[u8; 6]> {
+    pub(super) fn own_mac(&self, link: u32) -> Option<[u8; 6]> {
         let mut request = LinkMessage::default();
         request.header.index = link;
         let Message::NewLink(reply) = self.ask(Message::GetLink(request))? else { return None };
@@ -278,27 +298,7 @@ impl Routes {
         Some(reply)
     }
 
-    fn route(
-        &self,
-        from: Ipv4Addr,
-        to: Ipv4Addr,
-        tos: u8,
-        flow: impl IntoIterator<Item = RouteAttribute>,
-    ) -> Option<Uplink> {
-        let reply = self.look_up(from, to, tos, flow, RouteFlags::empty())?;
-        let (mut link, mut gateway) = (None, None);
-        for attribute in reply.attributes {
-            match attribute {
-                RouteAttribute::Oif(index) => link = Some(index),
-                RouteAttribute::Gateway(RouteAddress::Inet(address)) => gateway = Some(address),
-                RouteAttribute::EncapType(_) => return None,
-                _ => {}
-            }
-        }
-        link.map(|link| Uplink { link, gateway }).filter(|_| reply.header.kind == RouteType::Unicast)
-    }
-
-    fn neighbour(&self, link: u32, address: Ipv4Addr) -> Option<[u8; 6]> {
+    pub(super) fn neighbour(&self, link: u32, address: Ipv4Addr) -> Option<[u8; 6]> {
         let mut request = NeighbourMessage::default();
         (request.header.family, request.header.ifindex) = (AddressFamily::Inet, link);
         request.attributes = vec![NeighbourAttribute::Destination(NeighbourAddress::Inet(address))];

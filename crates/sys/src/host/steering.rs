@@ -4,13 +4,14 @@
 use std::io;
 use std::sync::{Arc, Mutex, PoisonError};
 
-use libc::{BPF_ABS, BPF_ALU, BPF_B, BPF_JEQ, BPF_JMP, BPF_K, BPF_LD, BPF_MOD, BPF_RET, sock_filter};
+use libc::{BPF_ALU, BPF_B, BPF_K, BPF_MOD, sock_filter};
 use socket2::Socket;
 
+use super::filter::{self, give, load, step, unless};
 use super::option;
 
-const KIND_AT: u32 = 1;
-const ID_AT: u32 = 2;
+const KIND_AT: i32 = 1;
+const ID_AT: i32 = 2;
 
 /// The datagrams of these kinds whose third byte leaves `part` when it is divided by `parts`.
 #[derive(Clone, Debug)]
@@ -46,27 +47,24 @@ impl Steering {
         let twin = Arc::new(twin);
         sockets.push((Arc::clone(&twin), share));
         let mut code = program(sockets.iter().map(|(_, share)| share));
-        let program = libc::sock_fprog { len: code.len() as u16, filter: code.as_mut_ptr() };
-        option::set(&*twin, libc::SOL_SOCKET, libc::SO_ATTACH_REUSEPORT_CBPF, program)?;
+        option::set(&*twin, libc::SOL_SOCKET, libc::SO_ATTACH_REUSEPORT_CBPF, filter::program(&mut code))?;
         Ok(twin)
     }
 }
 
 /// It returns a socket's number. A datagram that is too short for a load goes to the first.
 fn program<'a>(shares: impl Iterator<Item = &'a Share>) -> Vec<sock_filter> {
-    let plain = |code: u32, k| sock_filter { code: code as u16, jt: 0, jf: 0, k };
-    let load = |at| plain(BPF_LD | BPF_B | BPF_ABS, at);
-    let unless = |value: u8, skip| sock_filter { jf: skip, ..plain(BPF_JMP | BPF_JEQ | BPF_K, value.into()) };
     let mut code = Vec::new();
     for (Share { kinds, part, parts }, number) in shares.zip(0..) {
-        let by_id = [load(ID_AT), plain(BPF_ALU | BPF_MOD | BPF_K, (*parts).into()), unless(*part, 1)];
+        let by_id =
+            [load(BPF_B, ID_AT), step(BPF_ALU | BPF_MOD | BPF_K, (*parts).into()), unless((*part).into(), 1)];
         let by_id = &by_id[..if *parts > 1 { by_id.len() } else { 0 }];
         for &kind in kinds {
-            code.extend([load(KIND_AT), unless(kind, by_id.len() as u8 + 1)]);
+            code.extend([load(BPF_B, KIND_AT), unless(kind.into(), by_id.len() as u8 + 1)]);
             code.extend(by_id);
-            code.push(plain(BPF_RET | BPF_K, number));
+            code.push(give(number));
         }
     }
-    code.push(plain(BPF_RET | BPF_K, 0));
+    code.push(give(0));
     code
 }

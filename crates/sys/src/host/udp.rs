@@ -61,8 +61,7 @@ impl UdpSocket {
 
     fn unbound() -> io::Result<Socket> {
         let socket = Socket::new(Domain::IPV4, Type::DGRAM.nonblocking(), None)?;
-        // Anyone can forge "fragmentation needed". With this the kernel's path MTU is ignored.
-        option::set(&socket, libc::IPPROTO_IP, libc::IP_MTU_DISCOVER, libc::IP_PMTUDISC_PROBE)?;
+        option::ignore_path_mtu(&socket)?;
         option::set(&socket, libc::SOL_SOCKET, libc::SO_TIMESTAMPNS, 1)?;
         option::grow_buffers(&socket, WANTED_BUFFER_BYTES)?;
         Ok(socket)
@@ -130,44 +129,67 @@ impl AsFd for UdpSocket {
     }
 }
 
-/// `Name` is the socket's kind of `sockaddr`.
-pub fn send_each<'a, Name: Copy>(
+/// Where one message of a `sendmmsg` goes. By default it is a `sockaddr` of the socket's kind.
+pub trait Destination: Copy {
+    fn describe(&mut self, header: &mut libc::msghdr) {
+        header.msg_name = std::ptr::from_mut(self).cast();
+        header.msg_namelen = size_of::<Self>() as _;
+    }
+
+    fn flags(&self) -> i32 {
+        0
+    }
+}
+
+impl Destination for libc::sockaddr_in {}
+impl Destination for libc::sockaddr_ll {}
+
+pub fn send_each<'a, Name: Destination>(
     socket: BorrowedFd<'_>,
     messages: impl Iterator<Item = (Name, &'a [u8])>,
 ) -> SendReport {
     send_each_noting(socket, messages, |_| ())
 }
 
-pub(super) fn send_each_noting<'a, Name: Copy>(
+pub(super) fn send_each_noting<'a, Name: Destination>(
     socket: BorrowedFd<'_>,
-    mut messages: impl Iterator<Item = (Name, &'a [u8])>,
+    messages: impl Iterator<Item = (Name, &'a [u8])>,
+    note_refused: impl FnMut(usize),
+) -> SendReport {
+    send_groups(socket, messages, super::queues::note_handed, note_refused)
+}
+
+/// `note_group` is told how many messages are about to go.
+pub(super) fn send_groups<'a, Name: Destination>(
+    socket: BorrowedFd<'_>,
+    messages: impl Iterator<Item = (Name, &'a [u8])>,
+    note_group: fn(usize),
     mut note_refused: impl FnMut(usize),
 ) -> SendReport {
-    let mut report = SendReport::default();
+    let (mut report, mut messages) = (SendReport::default(), messages.peekable());
     let mut parts = [const { MaybeUninit::<(Name, libc::iovec)>::uninit() }; GROUP];
     let mut headers = [const { MaybeUninit::<libc::mmsghdr>::uninit() }; GROUP];
-    loop {
+    while let Some(flags) = messages.peek().map(|(name, _)| name.flags()) {
         let mut count = 0;
-        for ((part, header), (name, bytes)) in parts.iter_mut().zip(&mut headers).zip(&mut messages) {
+        let alike = std::iter::from_fn(|| messages.next_if(|(name, _)| name.flags() == flags));
+        for ((part, header), (name, bytes)) in parts.iter_mut().zip(&mut headers).zip(alike) {
             let vector = libc::iovec { iov_base: bytes.as_ptr().cast_mut().cast(), iov_len: bytes.len() };
             let (name, vector) = part.write((name, vector));
             // SAFETY: a C structure of integers and pointers, for which zero is valid.
             let header = &mut header.write(unsafe { std::mem::zeroed() }).msg_hdr;
-            header.msg_name = std::ptr::from_mut(name).cast();
-            header.msg_namelen = size_of::<Name>() as _;
+            name.describe(header);
             header.msg_iov = vector;
             header.msg_iovlen = 1;
             count += 1;
         }
-        if count > 0 {
-            super::queues::note_handed(count);
-        }
+        note_group(count);
         let mut next = 0;
         while next < count {
             let rest = &mut headers[next..count];
             // SAFETY: these headers were just written, and point at `parts` and at bytes that live for 'a.
-            let sent =
-                unsafe { libc::sendmmsg(socket.as_raw_fd(), rest.as_mut_ptr().cast(), rest.len() as _, 0) };
+            let sent = unsafe {
+                libc::sendmmsg(socket.as_raw_fd(), rest.as_mut_ptr().cast(), rest.len() as _, flags as _)
+            };
             // The call stops at the first datagram that fails, and reports it only if none went before.
             if sent > 0 {
                 report.sent += sent as usize;
@@ -179,10 +201,8 @@ pub(super) fn send_each_noting<'a, Name: Copy>(
                 next += 1;
             }
         }
-        if count < GROUP {
-            return report;
-        }
     }
+    report
 }
 
 #[cfg(test)]
