@@ -32,8 +32,8 @@ const LIST_EVERY: Duration = Duration::from_secs(2);
 const SYNC_EVERY: Duration = Duration::from_millis(500);
 /// A node that is merely behind may stand among clerks who left long ago. It hears of later blocks in this time.
 const HOPELESS_AFTER: Duration = Duration::from_secs(5);
-/// Most of the clerks that a roster names may not run yet.
-const TIME_PATIENCE: Duration = Duration::from_secs(5);
+/// A slew moves the time by less between two reviews.
+const LEAST_JUMP_NS: i64 = 10_000_000;
 const LEVEL_WITHIN: Duration = Duration::from_millis(1500);
 /// A tape is this far behind only if something worse has happened than the death of a leader or two.
 const STARVED_AFTER: Duration = Duration::from_millis(2500);
@@ -72,7 +72,8 @@ pub(super) struct Keeper {
     lateness: Lateness,
     terms: Terms,
     time: VenueTime,
-    time_awaited_since: Option<Instant>,
+    /// The clerks have vouched for the time since this node's start, and since its clock last jumped.
+    knows_time: bool,
     claims: Claims,
     hearsay: Hearsay,
     /// This node's last claim, when it was made, and how many peers were up.
@@ -137,7 +138,7 @@ impl Keeper {
             lateness: Lateness::default(),
             at_hand: AtHand::default(),
             clerking: Clerking::new(replica.ledger()),
-            time_awaited_since: (replica.ledger().blocks() == 0).then_some(now),
+            knows_time: false,
             time: clock_file::recall(&setup.clock_file, setup.clocks.of_host(machine.now())),
             setup,
             desk,
@@ -302,8 +303,8 @@ impl Keeper {
         }
         if now >= self.tended_at + TEND_EVERY || is_handover {
             self.tended_at = now;
-            self.keep_time(now);
             let bench = self.replica.ledger().bench(&self.outlook.roster);
+            self.keep_time(now, bench.as_ref());
             self.keep_terms(now, bench.as_ref());
             self.keep_clerk(now);
             self.publish_status(now, bench.as_ref());
@@ -314,9 +315,9 @@ impl Keeper {
             self.foreseen_blocks = self.foreseen_blocks.max(ledger.blocks());
             self.finality_feed.queue(ledger.as_final());
         }
-        let has_untold = !self.awaits_time(now) && self.tell_core();
+        let has_untold = self.tell_core();
         let has_more = has_more || has_batches || has_untold;
-        let awaits_clerks = self.outlook.has_met_peers && self.time_awaited_since.is_some();
+        let awaits_clerks = self.outlook.has_met_peers && !self.knows_time;
         let wait = self.replica.next_turn(now, self.outlook.has_met_peers);
         match (has_more, self.finality_feed.awaits_core()) {
             (true, _) => Duration::ZERO,
@@ -324,17 +325,6 @@ impl Keeper {
             _ if self.terms.clerks.contains(&self.setup.me) || awaits_clerks => wait.min(TURN),
             _ => wait,
         }
-    }
-
-    /// The core signs its opening once it has heard of the tape. If every disk was lost, only the time of day keeps that
-    /// number above the old ones, so a node with no tape first asks the clerks for the time.
-    fn awaits_time(&mut self, now: Instant) -> bool {
-        if !self.outlook.has_met_peers {
-            self.time_awaited_since = self.time_awaited_since.and(Some(now));
-        }
-        let is_known = self.time.is_known();
-        self.time_awaited_since.take_if(|since| is_known || now >= *since + TIME_PATIENCE);
-        self.time_awaited_since.is_some()
     }
 
     /// True if there is more to tell at once.
@@ -383,10 +373,32 @@ impl Keeper {
         self.replica.set_peers(self.outlook.peers.iter().map(peer).collect());
     }
 
-    fn keep_time(&mut self, now: Instant) {
+    fn hears_most(&self, now: Instant, clerks: &[NodeId]) -> bool {
+        2 * clerks.iter().filter(|&&id| id == self.setup.me || self.time.hears(now, id)).count()
+            > clerks.len()
+    }
+
+    /// Those whose clocks make the venue's time: the clerks in office, since the next ones may not run yet. A node that is
+    /// behind may stand among clerks who left long ago, so it first tries those that its roster names.
+    fn timekeepers(&self, now: Instant, bench: Option<&Bench>) -> Vec<NodeId> {
+        let (mut in_office, named) =
+            (Vec::from_iter(bench.iter().flat_map(|it| it.ids())), self.outlook.roster.clerks());
+        let is_behind = !self.replica.is_caught_up();
+        in_office.sort_unstable();
+        let are_heard = self.hears_most(now, &in_office);
+        let are_gone = in_office.is_empty()
+            || is_behind && in_office == [self.setup.me]
+            || (is_behind || !are_heard) && self.hears_most(now, named);
+        if are_gone { named.to_vec() } else { in_office }
+    }
+
+    fn keep_time(&mut self, now: Instant, bench: Option<&Bench>) {
+        let (timekeepers, reading) = (self.timekeepers(now, bench), self.machine.now());
         let (me, clerks, clocks) = (self.setup.me, &self.terms.clerks, &self.setup.clocks);
-        let setting =
-            self.time.review(clocks.of_host(self.machine.now()), me, clerks, self.replica.ledger().tip().end);
+        let (host, unbroken) = (clocks.of_host(reading), clocks.of_venue(reading).wall);
+        let setting = self.time.review(host, me, &timekeepers, self.replica.ledger().tip().end);
+        let has_jumped = setting.time(host).wall.nanos_after(unbroken).abs() > LEAST_JUMP_NS;
+        self.knows_time = self.hears_most(now, &timekeepers) || self.knows_time && !has_jumped;
         let reach_us = self.parts().map(|_| self.own_reach().as_micros() as u32);
         let ask = Note::AskTime { asked: self.machine.now().mono.as_nanos(), reach_us };
         // Clerks that starve say so in their answers, and a late order may mean that a route has changed.
@@ -427,6 +439,7 @@ impl Keeper {
             reach: self.replica.reach().unwrap_or_default(),
             notice_delay,
             notice_delays: self.time.notice_delays(now),
+            knows_time: self.knows_time,
             is_placed_late: self.lateness.is_too_high(now),
         };
         let (claimed, claimed_at, peers_then) = self.claimed;

@@ -95,6 +95,7 @@ struct Terms {
     reach: Duration,
     notice_delay: Duration,
     notice_delays: Vec<(NodeId, Duration)>,
+    knows_time: bool,
     is_placed_late: bool,
 }
 
@@ -194,6 +195,7 @@ impl Tape {
         let for_desk = Arc::clone(&shared);
         let desk = Arc::new(SharedWithTape::new(inputs, Box::new(move || for_desk.waker.wake())));
         core.set_tape_terms(core.roster().clerks().to_vec(), Duration::ZERO);
+        core.set_knows_time(false);
         let (reader, for_thread) = (setup.reader.clone(), Arc::clone(&desk));
         let gleaner = gleaning::start(reader.clone(), setup.log.clone(), setup.clocks.clone())?;
         let (to_core, finals) = mpsc::sync_channel(MOST_FINALS);
@@ -245,6 +247,7 @@ impl Tape {
             core.set_tape_terms(terms.clerks, terms.reach);
             core.set_bench(terms.bench);
             core.set_notice_delay(terms.notice_delay, &terms.notice_delays);
+            core.set_knows_time(terms.knows_time);
             core.set_placed_late(terms.is_placed_late);
         }
         for Lacked { peer, publisher, end } in std::iter::from_fn(|| desk.lacked.pop()).take(NOTES_PER_TURN) {

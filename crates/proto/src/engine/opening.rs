@@ -45,6 +45,11 @@ impl<S: Suite, L: Store> Core<S, L> {
         matches!(self.start, Start::Final(..) | Start::Open)
     }
 
+    /// While it does not, it signs no opening and takes no order, since the time dates both and starts every expiry.
+    pub fn set_knows_time(&mut self, is_so: bool) {
+        self.knows_time = is_so;
+    }
+
     /// Its opening is final, so it has had a block that was made after its start. A barred node has no such proof.
     pub(super) fn has_reached_the_tip(&self) -> bool {
         !matches!(self.start, Start::Unsigned | Start::Offered(_))
@@ -132,7 +137,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             }
             _ => {
                 self.start = Start::Unsigned;
-                if self.offers.has_heard() && last.end <= head.end {
+                if self.offers.has_heard() && self.knows_time && last.end <= head.end {
                     self.sign_opening(now, head);
                 }
             }

@@ -229,3 +229,20 @@ fn openings_have_no_timed_copies_for_members_to_miss() {
     assert_eq!(openings_at(&net, 1), 5);
     assert_fair_while_it_trades(&mut net);
 }
+
+#[test]
+fn a_node_signs_no_opening_and_takes_no_order_while_it_does_not_know_the_time() {
+    let mut net = Net::new(4, 1).started();
+    net.core(0).set_knows_time(false);
+    assert_eq!(net.submit(0, 1, b"quote"), Err(evencast_types::Refusal::CatchingUp));
+    net.kill(0);
+    net.start(0);
+    net.core(0).set_knows_time(false);
+    let openings = |net: &Net| count(net, 1, |it| matches!(it, Record::Batch { .. }));
+    let before = openings(&net);
+    net.run(ms(5000));
+    assert_eq!(openings(&net), before);
+    net.core(0).set_knows_time(true);
+    net.wait_until_open();
+    assert!(openings(&net) > before && net.submit(0, 1, b"quote").is_ok());
+}

@@ -9,6 +9,7 @@ mod plots;
 mod process;
 mod signers;
 mod stream;
+mod time;
 mod venue;
 
 use std::ops::Range;

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicI64, Ordering};
 use std::sync::{Arc, Mutex, mpsc};
 use std::time::Duration;
 
@@ -19,6 +19,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::stream::{Chains, Stream};
+use crate::clocks::Clocks;
 use crate::saved::SavedFile;
 use crate::tape::keeper::Keeper;
 use crate::tape::machine::{Clerk, Machine};
@@ -84,6 +85,9 @@ pub struct Process {
     pub sloth: u32,
     /// The blocks before this one have been held against the other nodes'.
     pub checked: u64,
+    pub clocks: Clocks,
+    /// How wrong its host's clock is.
+    pub clock_error_ns: Arc<AtomicI64>,
 }
 
 impl Process {
@@ -103,6 +107,8 @@ impl Process {
             Replica::open(now.mono, me, reader.clone(), retention_bytes, roster.clone(), rng.random())?;
         let ((inputs, inbox), (core, finals)) = (mpsc::channel(), mpsc::sync_channel(MOST_FINALS));
         let (desk, clerk_dir) = (Arc::new(SharedWithTape::new(inputs, Box::new(|| ()))), dir.join("clerk"));
+        let clock_error_ns = Arc::default();
+        let clocks = Clocks::new(Some(Arc::clone(&clock_error_ns)));
         let setup = Setup {
             me,
             secret,
@@ -115,7 +121,7 @@ impl Process {
             reader: reader.clone(),
             log: log.reader(),
             log_ends: Vec::new(),
-            clocks: Default::default(),
+            clocks: clocks.clone(),
             wake_readers: Box::new(|| ()),
         };
         let innards = Rc::new(RefCell::new(Innards {
@@ -133,6 +139,8 @@ impl Process {
             stream: Stream::new(me, log, seed.is_multiple_of(2)),
             started: now.mono,
             sloth: 1,
+            clocks,
+            clock_error_ns,
             checked: reader.numbers().end.saturating_sub(1),
             innards,
             inbox,
@@ -159,7 +167,7 @@ impl Process {
             Voice::Clerk => self.tell_clerk(ToClerk::Note { from, bytes: note }),
             Voice::Replica => {
                 self.desk.notes_in.fetch_add(1, Ordering::Relaxed);
-                self.desk.tell(Input::Note { arrived, from, note });
+                self.desk.tell(Input::Note { arrived: self.clocks.of_venue(arrived), from, note });
             }
         }
     }
