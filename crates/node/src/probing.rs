@@ -162,6 +162,13 @@ pub(crate) mod tests {
         ip("rule add from 192.0.2.9 table 100");
         take_a_redirect([192, 0, 2, 1]);
         assert_eq!(gateways_of_probes(), [["192.0.2.1"]; 3]);
+
+        // So does a host with no subnet.
+        ip("rule del from 192.0.2.9 table 100");
+        ip("route flush table main");
+        ip("route add default via 192.0.2.1 dev out onlink");
+        take_a_redirect([192, 0, 2, 1]);
+        assert_eq!(gateways_of_probes(), [["192.0.2.1"]; 3]);
     }
 
     #[test]

@@ -222,3 +222,21 @@ fn a_gateway_that_never_sends_from_its_own_link_address_is_not_doubted() {
     link.pass_on_an_echo_of([198, 51, 100, 1]);
     link.expect(None);
 }
+
+#[test]
+#[should_panic(expected = "open bug 185.2")]
+fn forged_arp_moves_no_copy() {
+    if !evencast_netns::in_isolation() {
+        return;
+    }
+    let link = SharedLink::checked();
+    let next_hop = || {
+        let (from, to) = (link.watch.from, link.roster.members().map(|it| it.address));
+        link.watch.routes.exits(from, to)[0].hop.unwrap().mac
+    };
+    let gateway = next_hop();
+    std::fs::write("/proc/sys/net/ipv4/neigh/out/locktime", "0").unwrap();
+    std::thread::sleep(Duration::from_millis(20));
+    link.claim([192, 0, 2, 1]);
+    assert_eq!(next_hop(), gateway, "open bug 185.2");
+}

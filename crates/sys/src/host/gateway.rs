@@ -92,7 +92,7 @@ impl GatewayWatch {
 
     /// Takes what was heard since the last look, and may ask the gateway again.
     pub fn look(&mut self, now: Instant, routes: &Routes) -> io::Result<Gateway> {
-        let Uplink { link, gateway } = self.uplink;
+        let Uplink { link, gateway, .. } = self.uplink;
         let Some((gateway, own_mac)) = gateway.zip(routes.own_mac(link)) else { return Ok(Gateway::Alone) };
         let first_look = *self.first_look.get_or_insert(now);
         let was_asked = self.listeners.is_some();
@@ -179,7 +179,7 @@ impl Listeners {
         if !self.gateway_forwards {
             let to = SocketAddrV4::new(gateway, 0).into();
             // A lost echo is sent again with the next request.
-            let _ = self.own_replies.send_to_with_flags(&ECHO_REQUEST, &to, libc::MSG_DONTROUTE);
+            let _ = self.own_replies.send_to(&ECHO_REQUEST, &to);
         }
     }
 }

@@ -64,14 +64,13 @@ struct Steered {
     /// It only picks the next hop. The packet's header keeps the target.
     name: libc::sockaddr_in,
     info: PacketInfo,
-    is_by_gateway: bool,
 }
 
 impl Steered {
     fn new(uplink: Option<Uplink>, packet: &[u8]) -> Self {
         // The kernel refuses a packet that is too short for these.
         let address = |at: usize| packet.get(at..).and_then(<[u8]>::first_chunk).copied().unwrap_or([0; 4]);
-        let gateway = uplink.and_then(|uplink| uplink.gateway);
+        let name = uplink.and_then(|uplink| uplink.alias.or(uplink.gateway));
         // SAFETY: C structures of integers, for which zero is valid.
         let PacketInfo(mut header, mut route) = unsafe { std::mem::zeroed() };
         header.cmsg_len = (size_of_val(&header) + size_of_val(&route)) as _;
@@ -79,8 +78,8 @@ impl Steered {
         route.ipi_ifindex = uplink.map_or(0, |uplink| uplink.link as i32);
         // Left to itself, the kernel routes a raw packet with no regard to the source in its header.
         route.ipi_spec_dst.s_addr = u32::from_ne_bytes(address(12));
-        let name = name_of(SocketAddrV4::new(gateway.unwrap_or(Ipv4Addr::from(address(16))), 0));
-        Self { name, info: PacketInfo(header, route), is_by_gateway: gateway.is_some() }
+        let name = name_of(SocketAddrV4::new(name.unwrap_or(Ipv4Addr::from(address(16))), 0));
+        Self { name, info: PacketInfo(header, route) }
     }
 }
 
@@ -89,10 +88,5 @@ impl Destination for Steered {
         self.name.describe(header);
         header.msg_control = (&raw mut self.info).cast();
         header.msg_controllen = size_of::<PacketInfo>() as _;
-    }
-
-    /// A table with only a default route would route the gateway's own address through it, and take a redirect for that.
-    fn flags(&self) -> i32 {
-        if self.is_by_gateway { libc::MSG_DONTROUTE } else { 0 }
     }
 }

@@ -1,9 +1,11 @@
 //! Where the kernel would send a datagram next, so that a `LinkSocket` can do the same.
 
 use std::collections::{BTreeSet, HashMap};
+use std::hash::{BuildHasher, RandomState};
 use std::io::{self, Read, Write};
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::sync::LazyLock;
 
 use netlink_packet_core::{
     DefaultMessage, DefaultNla, Emitable, NLM_F_DUMP, NLM_F_REQUEST, NetlinkDeserializable, NetlinkMessage,
@@ -45,6 +47,10 @@ const USABLE_NEIGHBOUR: NeighbourState = NeighbourState::Permanent
     .union(NeighbourState::Delay)
     .union(NeighbourState::Probe);
 
+/// An address in the reserved 240.0.0.0/5. No packet carries it, so no neighbour can name it in a redirect.
+static SECRET_ADDRESS: LazyLock<Ipv4Addr> =
+    LazyLock::new(|| Ipv4Addr::from_bits(0xf000_0000 | (RandomState::new().hash_one(()) as u32) >> 5));
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct NextHop {
     pub link: u32,
@@ -57,6 +63,8 @@ pub struct NextHop {
 pub struct Uplink {
     pub(super) link: u32,
     pub(super) gateway: Option<Ipv4Addr>,
+    /// What a steered packet names as its next hop, if the gateway's own address could be redirected.
+    pub(super) alias: Option<Ipv4Addr>,
 }
 
 /// How the copies for one target leave this host.
@@ -81,7 +89,7 @@ fn udp_flow(from: SocketAddrV4, to: SocketAddrV4, mark: u32) -> [RouteAttribute;
 }
 
 fn uplink_of(hop: &RouteNextHop) -> Option<Uplink> {
-    let mut uplink = Uplink { link: hop.interface_index, gateway: None };
+    let mut uplink = Uplink { link: hop.interface_index, gateway: None, alias: None };
     for attribute in &hop.attributes {
         match attribute {
             &RouteNextHopAttribute::Gateway(RouteAddress::Inet(address)) => uplink.gateway = Some(address),
@@ -151,10 +159,24 @@ impl Routes {
         let is_mute =
             |it: &Uplink| it.gateway.is_some_and(|gateway| self.neighbour(it.link, gateway).is_none());
         let [Some(uplink)] = hops[..] else {
-            return hops.into_iter().flatten().min_by_key(is_mute).map(|first| (first, true));
+            return hops
+                .into_iter()
+                .flatten()
+                .min_by_key(is_mute)
+                .map(|it| (self.with_alias(from, it), true));
         };
         let raw = || self.hops(from, to, 0, [RouteAttribute::IpProtocol(IpProtocol::Icmp)]);
-        Some((uplink, uplink.gateway.is_some() || raw() != hops))
+        Some((self.with_alias(from, uplink), uplink.gateway.is_some() || raw() != hops))
+    }
+
+    /// Under `onlink`, or in a table with only a default route, the gateway's own address is routed through the gateway.
+    fn with_alias(&self, from: SocketAddrV4, uplink: Uplink) -> Uplink {
+        let hops = |to| self.hops(from, SocketAddrV4::new(to, 0), 0, []);
+        let needs_alias = |gateway| {
+            let to_gateway = hops(gateway);
+            to_gateway.iter().flatten().any(|it| it.gateway.is_some()) && hops(*SECRET_ADDRESS) == to_gateway
+        };
+        Uplink { alias: uplink.gateway.is_some_and(needs_alias).then(|| *SECRET_ADDRESS), ..uplink }
     }
 
     /// Whether a redirect has the kernel send the datagrams that are not steered to another gateway.
@@ -203,7 +225,7 @@ impl Routes {
                 _ => {}
             }
         }
-        Vec::from_iter(link.map(|link| Some(Uplink { link, gateway })))
+        Vec::from_iter(link.map(|link| Some(Uplink { link, gateway, alias: None })))
     }
 
     /// The kernel takes a next hop out of its groups when its link goes down.
@@ -211,7 +233,7 @@ impl Routes {
         let uplink = |object: HashMap<u16, Vec<u8>>| {
             let word = |kind| <[u8; 4]>::try_from(&object.get(&kind)?[..]).ok();
             let (link, gateway) = (u32::from_ne_bytes(word(NHA_OIF)?), word(NHA_GATEWAY).map(Ipv4Addr::from));
-            (!object.contains_key(&NHA_ENCAP_TYPE)).then_some(Uplink { link, gateway })
+            (!object.contains_key(&NHA_ENCAP_TYPE)).then_some(Uplink { link, gateway, alias: None })
         };
         let member = |entry: &[u8]| uplink(self.next_hop_object(u32::from_ne_bytes(*entry.first_chunk()?))?);
         let Some(object) = self.next_hop_object(id) else { return Vec::new() };

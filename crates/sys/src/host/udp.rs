@@ -135,10 +135,6 @@ pub trait Destination: Copy {
         header.msg_name = std::ptr::from_mut(self).cast();
         header.msg_namelen = size_of::<Self>() as _;
     }
-
-    fn flags(&self) -> i32 {
-        0
-    }
 }
 
 impl Destination for libc::sockaddr_in {}
@@ -162,17 +158,16 @@ pub(super) fn send_each_noting<'a, Name: Destination>(
 /// `note_group` is told how many messages are about to go.
 pub(super) fn send_groups<'a, Name: Destination>(
     socket: BorrowedFd<'_>,
-    messages: impl Iterator<Item = (Name, &'a [u8])>,
+    mut messages: impl Iterator<Item = (Name, &'a [u8])>,
     note_group: fn(usize),
     mut note_refused: impl FnMut(usize),
 ) -> SendReport {
-    let (mut report, mut messages) = (SendReport::default(), messages.peekable());
+    let mut report = SendReport::default();
     let mut parts = [const { MaybeUninit::<(Name, libc::iovec)>::uninit() }; GROUP];
     let mut headers = [const { MaybeUninit::<libc::mmsghdr>::uninit() }; GROUP];
-    while let Some(flags) = messages.peek().map(|(name, _)| name.flags()) {
+    loop {
         let mut count = 0;
-        let alike = std::iter::from_fn(|| messages.next_if(|(name, _)| name.flags() == flags));
-        for ((part, header), (name, bytes)) in parts.iter_mut().zip(&mut headers).zip(alike) {
+        for ((part, header), (name, bytes)) in parts.iter_mut().zip(&mut headers).zip(&mut messages) {
             let vector = libc::iovec { iov_base: bytes.as_ptr().cast_mut().cast(), iov_len: bytes.len() };
             let (name, vector) = part.write((name, vector));
             // SAFETY: a C structure of integers and pointers, for which zero is valid.
@@ -182,14 +177,15 @@ pub(super) fn send_groups<'a, Name: Destination>(
             header.msg_iovlen = 1;
             count += 1;
         }
-        note_group(count);
+        if count > 0 {
+            note_group(count);
+        }
         let mut next = 0;
         while next < count {
             let rest = &mut headers[next..count];
             // SAFETY: these headers were just written, and point at `parts` and at bytes that live for 'a.
-            let sent = unsafe {
-                libc::sendmmsg(socket.as_raw_fd(), rest.as_mut_ptr().cast(), rest.len() as _, flags as _)
-            };
+            let sent =
+                unsafe { libc::sendmmsg(socket.as_raw_fd(), rest.as_mut_ptr().cast(), rest.len() as _, 0) };
             // The call stops at the first datagram that fails, and reports it only if none went before.
             if sent > 0 {
                 report.sent += sent as usize;
@@ -201,8 +197,10 @@ pub(super) fn send_groups<'a, Name: Destination>(
                 next += 1;
             }
         }
+        if count < GROUP {
+            return report;
+        }
     }
-    report
 }
 
 #[cfg(test)]
