@@ -133,7 +133,7 @@ impl SharedLink {
     /// Over veth, every answer has come by the time that its question has been sent.
     #[track_caller]
     fn expect(&mut self, doubt: Option<UplinkDoubt>) {
-        self.now = self.now + Duration::from_millis(500);
+        self.now += Duration::from_millis(500);
         assert_eq!(self.watch.doubt(self.now, &self.roster), doubt);
     }
 
@@ -171,9 +171,9 @@ fn a_neighbours_claim_to_be_the_gateway_counts_for_a_minute() {
     link.claim([192, 0, 2, 1]);
     ip("neighbour replace 192.0.2.1 dev out lladdr 02:00:00:00:00:01 nud stale");
     link.expect(Some(UplinkDoubt::Contested));
-    link.now = link.now + Duration::from_secs(59);
+    link.now += Duration::from_secs(59);
     link.expect(Some(UplinkDoubt::Contested));
-    link.now = link.now + Duration::from_secs(1);
+    link.now += Duration::from_secs(1);
     link.expect(None);
 
     ip("neighbour replace 192.0.2.1 dev out lladdr 02:00:00:00:00:01 nud permanent");
@@ -205,7 +205,7 @@ fn a_far_reply_that_a_neighbour_hands_over_is_seen_unless_the_operator_has_named
     link.expect(Some(UplinkDoubt::Contested));
 
     ip("neighbour replace 192.0.2.66 dev out lladdr 02:00:00:00:00:42 nud permanent");
-    link.now = link.now + Duration::from_secs(60);
+    link.now += Duration::from_secs(60);
     link.expect(None);
     link.pass_on_an_echo_of([198, 51, 100, 1]);
     link.expect(None);
