@@ -21,6 +21,8 @@ The field is left out of the digest when it is absent, so released rosters verif
 
 **What it costs.** After a second restart without the field, an archive that cannot get the named block from anybody hides its sound blocks since the first restart. That is the last design below, which lost at first for that reason. With the field the cost falls only on rosters that were signed without it, and hiding a block is no wrong answer.
 
+A node now [cuts its own tape back](../serving-blocks.md) too, and the check has moved to the one function that every reader calls (181.4).
+
 **Designs that lost at first.**
 
 - The roster alone cannot show it. "Block 34 of the old tape" and "block 34 of the restarted one" are both a number and a hash. A restart that also named the block's committee would close the rest of this bug, but it changes the signed rosters' format.

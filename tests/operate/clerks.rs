@@ -187,9 +187,35 @@ fn a_review_objects_to_a_restart_that_takes_given_up_blocks_back() {
     venue.wait_until_healthy("a");
     venue.publish("a", "first");
     let first = &venue.blocks("a", 1)[0];
+    // The node cannot set its blocks aside while a file is in the way.
+    venue.shell("touch a/tape/given-up-by-roster-2");
     venue.ok(&format!("venue restart-tape 0 {}", first["parent"].as_str().unwrap()));
     let tape = || venue.status("a")["tape"].clone();
-    wait_until(|| tape()["stopped_because"].to_string().contains("without this node's last blocks"));
+    wait_until(|| tape()["stopped_because"].to_string().contains("the disk does not take"));
     venue.ok(&format!("venue propose restart-tape {} {}", tape()["next"], tape()["hash"].as_str().unwrap()));
     assert!(venue.fails("venue review --config a.toml").contains("takes back blocks"));
+}
+
+/// 181.1.
+#[test]
+fn running_nodes_set_given_up_blocks_aside_by_themselves_and_keep_the_rest() {
+    let mut venue = Venue::new(&["a", "b"]);
+    venue.ok("venue clerks a");
+    ["a", "b"].iter().for_each(|name| venue.start(name));
+    ["a", "b"].iter().for_each(|name| venue.wait_until_healthy(name));
+    venue.publish("b", "stands");
+    let end = venue.status("a")["tape"].clone();
+    venue.publish("b", "given-up");
+    venue.ok(&format!("venue restart-tape {} {}", end["next"], end["hash"].as_str().unwrap()));
+    for name in ["a", "b"] {
+        let status = || venue.run(&format!("status --json --api unix:{name}.sock")).stdout;
+        let committee =
+            || serde_json::from_slice::<serde_json::Value>(&status()).ok()?["tape"]["committee"].as_u64();
+        wait_until(|| committee().is_some_and(|it| it > 0));
+        venue.wait_until_healthy(name);
+    }
+    venue.publish("b", "after");
+    // The order is still in its publisher's log, and so gets a new place.
+    venue.wait_for_tape(&["a", "b"], &["stands", "given-up", "after"]);
+    venue.shell("ls a/tape/given-up-by-roster-*/*.tape b/tape/given-up-by-roster-*/*.tape");
 }

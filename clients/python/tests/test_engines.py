@@ -1,5 +1,6 @@
 """What an engine is told of its members, and how it starts late."""
 
+import dataclasses
 import json
 import subprocess
 import sys
@@ -143,8 +144,17 @@ def test_a_snapshot_is_restored_only_if_over_a_third_of_the_clerks_attest_it() -
             venue.run(f"snapshot list book --api {archive}")
         assert f"{sound.sha256} 2/4" in differing.value.output
 
-        # Honest engines differ, and then the archive's copy is damaged.
-        attest(third, b"left", 0, 1), attest(third, b"right", 2, 3)
+        # 181.5. The tape has no such block.
+        attest(dataclasses.replace(second, hash="7" * 64), b"given up", 0, 1)
+        assert restored() == sound
+
+        # Honest engines differ, in two stretches of the search (181.6). Then the archive's copy is damaged.
+        attest(third, b"left", 0, 1)
+        with Publisher(venue.unix(0)) as publisher, Tape(archive) as copy:
+            far = copy.cursor + 128
+            while next(iter(copy)).number < far:
+                publisher.submit(b"a busy tape has more blocks")
+        attest(third, b"right", 2, 3)
         (folder / f"{attest(fourth, b'newest', 0, 1, 2).sha256}.book").write_bytes(b"damaged")
         assert restored() == sound
         (kept := folder / f"{sound.sha256}.book").unlink()

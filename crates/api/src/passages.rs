@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
 use evencast_client::{Block, BlockProof, TapeMessage, TapeOrder};
-use evencast_replica::{Bookmark, Proof, ReadError, Reader};
+use evencast_replica::{Bookmark, Proof, ReadError, Reader, Stamp};
 use evencast_types::Lapse;
 
 use crate::tape::client_block;
@@ -38,6 +38,7 @@ type Parts = Arc<[TapeMessage]>;
 struct Outline {
     form: Form,
     numbers: Range<u64>,
+    stamp: Stamp,
     /// The first part of each block, unless the entry is in pieces.
     starts: Vec<usize>,
     parts: usize,
@@ -78,9 +79,11 @@ impl Passages {
         number: u64,
         bookmark: &mut Bookmark,
     ) -> Result<Passage, ReadError> {
-        let has_it = |it: &&Loaded| it.outline.form == form && it.outline.numbers.contains(&number);
-        let known = self.lock().iter().find(has_it).map(|it| Arc::clone(&it.outline));
-        let (outline, own) = match known.filter(|_| self.tape.has_come(number)) {
+        let has_it = |it: &&Arc<Outline>| {
+            it.form == form && it.numbers.contains(&number) && self.tape.still_serves(&it.stamp)
+        };
+        let known = self.lock().iter().map(|it| &it.outline).find(has_it).cloned();
+        let (outline, own) = match known {
             Some(outline) => (outline, None),
             None => match self.load(form, number, bookmark)? {
                 small if small.bytes <= MOST_OWN_BYTES => (small.outline, Some(small.parts)),
@@ -125,7 +128,7 @@ impl Passages {
     }
 
     fn load(&self, form: Form, number: u64, bookmark: &mut Bookmark) -> Result<Loaded, ReadError> {
-        let (entry, stored) = self.tape.next_entry(number, bookmark)?;
+        let (entry, stored, stamp) = self.tape.next_entry(number, bookmark)?;
         let numbers = entry.numbers();
         let (mut parts, mut starts, mut bytes) = (Vec::new(), Vec::new(), stored.len());
         match form {
@@ -147,7 +150,7 @@ impl Passages {
             }
         }
         let hash = (bytes > MOST_OWN_BYTES).then(|| blake3::hash(&stored));
-        let outline = Arc::new(Outline { form, numbers, starts, parts: parts.len(), hash });
+        let outline = Arc::new(Outline { form, numbers, stamp, starts, parts: parts.len(), hash });
         Ok(Loaded { outline, parts: parts.into(), bytes })
     }
 }
@@ -162,6 +165,7 @@ impl Passage {
     }
 
     fn parts(&self) -> Option<Parts> {
+        self.passages.tape.still_serves(&self.outline.stamp).then_some(())?;
         self.own.clone().or_else(|| self.passages.parts_of(&self.outline))
     }
 
@@ -170,7 +174,7 @@ impl Passage {
         self.parts().map_or(0, |parts| parts.iter().map(|it| piece_bytes(it).len()).sum())
     }
 
-    /// None if it is over, or the entry can no longer be read.
+    /// None if it is over, or the entry can no longer be read or has been given up.
     pub fn take_part(&mut self) -> Option<TapeMessage> {
         let part = self.parts()?.get(self.at)?.clone();
         self.at += 1;
@@ -224,13 +228,14 @@ fn cut_block(mut whole: Block, parts: &mut Vec<TapeMessage>) {
 
 #[cfg(test)]
 pub mod tests {
+    use evencast_client::BlockHash;
     use evencast_proto::batch::{Batch, Draft, Header};
     use evencast_proto::{Production, SecretKey, Suite};
     use evencast_replica::{Entry, Vault};
     use evencast_tape::{
         Bundle, Certificate, Certified, Links, Parent, Proposal, Report, Row, Sighting, Stance, Vote,
     };
-    use evencast_types::{Instant, Member, NodeId, OrderId, Roster, Rules, WallTime};
+    use evencast_types::{Committee, Instant, Member, NodeId, OrderId, Roster, Rules, WallTime};
 
     use super::*;
 
@@ -244,17 +249,29 @@ pub mod tests {
         }
     }
 
+    fn key() -> SecretKey {
+        SecretKey::from_bytes([1; 32])
+    }
+
+    fn roster() -> Roster {
+        let (keys, address) = (vec![key().public()], "127.0.0.1:7400".parse().unwrap());
+        let member = Member { id: NodeId(0), name: "m".into(), keys, address, gateway: None };
+        Roster::new("v".into(), [0; 32], Rules::default(), vec![member], Vec::new()).unwrap()
+    }
+
     /// A lone clerk's tape of four blocks, each of 1.1 MB.
     pub fn tape(dir: &std::path::Path) -> Vault {
-        let (publisher, key) = (NodeId(0), SecretKey::from_bytes([1; 32]));
-        let (keys, address) = (vec![key.public()], "127.0.0.1:7400".parse().unwrap());
-        let member = Member { id: publisher, name: "m".into(), keys, address, gateway: None };
-        let roster = Roster::new("v".into(), [0; 32], Rules::default(), vec![member], Vec::new()).unwrap();
-        let mut vault = Vault::open(Instant::ZERO, dir, &roster).unwrap();
-        for slot in 100..104 {
+        let mut vault = Vault::open(Instant::ZERO, dir, &roster()).unwrap();
+        grow(&mut vault, &roster(), 100..104);
+        vault
+    }
+
+    fn grow(vault: &mut Vault, roster: &Roster, slots: Range<u64>) {
+        let (publisher, key) = (NodeId(0), key());
+        for slot in slots {
             let ledger = vault.ledger();
             let (bench, mut previous) =
-                (ledger.bench(&roster).unwrap(), ledger.cut().head(publisher).unwrap_or_default());
+                (ledger.bench(roster).unwrap(), ledger.cut().head(publisher).unwrap_or_default());
             let held = Held(Vec::from_iter((0..ORDERS / 7).map(|_| {
                 let mut draft = Draft::default();
                 (0..7).for_each(|id| draft.push(OrderId(id), &[0; 4000]));
@@ -268,16 +285,15 @@ pub mod tests {
             let sighting = Sighting { since: 0, slot, on_time: Vec::new(), late };
             let report = Report::sign::<Production>(sighting, Stance::default(), &bench, &key);
             let ballot = Proposal::opening(ledger, &bench);
-            let parent = Parent { bench: &bench, ballot: &ballot, roster: &roster, cut: ledger.cut() };
+            let parent = Parent { bench: &bench, ballot: &ballot, roster, cut: ledger.cut() };
             let proposal = Proposal::build(parent, &[Bundle::of(&[(0, &report)])], &[], &held).unwrap();
             let (blocks, ballot) = (proposal.blocks().cloned().collect(), proposal.ballot);
             let digest = Vote::Finalize { view: 1, parent_view: 0, ballot: ballot.digest() }
                 .digest(&bench, ballot.tip.epoch);
             let signatures = [(0, Production::sign(&key, &digest).into())].into();
             let certificate = Certificate { ballot, view: 1, parent_view: 0, signatures };
-            vault.append(Entry::new(Certified { blocks, certificate }, held.0).unwrap(), &roster).unwrap();
+            vault.append(Entry::new(Certified { blocks, certificate }, held.0).unwrap(), roster).unwrap();
         }
-        vault
     }
 
     fn orders(passage: &mut Passage) -> Vec<TapeOrder> {
@@ -295,6 +311,28 @@ pub mod tests {
         assert_eq!(one[0].bytes.as_ptr(), other[0].bytes.as_ptr());
         drop(readers);
         assert!(passages.lock().is_empty());
+    }
+
+    /// 181.4.
+    #[test]
+    fn nobody_gets_a_given_up_block_from_memory() {
+        let dir = tempfile::tempdir().unwrap();
+        let (mut vault, first) = (tape(dir.path()), roster());
+        let passages = Passages::new(vault.reader().clone());
+        let open = |number| passages.open(Form::Orders, number, &mut Bookmark::default()).unwrap();
+        let (mut standing, mut slow) = (open(1), open(2));
+        let restart = Some(vault.reader().entry(1).unwrap().certified.tip().place());
+        let committees = vec![
+            first.committees()[0].clone(),
+            Committee { from: 1, restart, ..first.committees()[0].clone() },
+        ];
+        let spans = first.all_key_spans().to_vec();
+        let restarted = first.with_committees(committees).with_history(1, spans);
+        vault.tend(&restarted).unwrap();
+        grow(&mut vault, &restarted, 200..201);
+        let Some(TapeMessage::Block(given)) = open(2).take_part() else { panic!("no part") };
+        assert_eq!(given.hash, BlockHash(vault.ledger().tip().hash));
+        assert!(slow.take_part().is_none() && standing.take_part().is_some());
     }
 
     #[test]

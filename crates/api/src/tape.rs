@@ -148,9 +148,7 @@ impl Reading {
 
     fn read_document(&mut self, document: Document) {
         let (number, bytes) = match document {
-            Document::Checkpoint { after } => {
-                (after, self.tape.base_after(after).and_then(|it| it.read().ok()))
-            }
+            Document::Checkpoint { after } => (after, self.tape.checkpoint_after(after)),
             Document::File(path) => (0, std::fs::read(path).ok().map(Bytes::from)),
         };
         match bytes {

@@ -64,7 +64,8 @@ impl Attestation {
 
     /// The members that attest, in this later block, another state of the same engine after the same block.
     pub fn disputed_in(&self, block: &Block) -> BTreeSet<NodeId> {
-        let differs = |it: Self| (it.name.engine, it.block) == (self.name.engine, self.block) && it != *self;
+        let subject = |it: &Self| (it.name.engine, it.block, it.hash);
+        let differs = |it: Self| subject(&it) == subject(self) && it != *self;
         block
             .orders
             .iter()
@@ -172,7 +173,7 @@ pub struct Attestations {
     prefixes: Prefixes,
     /// By the newest roster.
     pub clerks: Vec<NodeId>,
-    /// Who has attested each.
+    /// Who has attested each. One is dropped once the search has come to its block, and that has another hash.
     pub found: BTreeMap<Attestation, BTreeSet<NodeId>>,
     /// The blocks that are yet to be read, and how many of them come next.
     unread: std::ops::Range<u64>,
@@ -211,13 +212,19 @@ impl Attestations {
     async fn read(&mut self, from: u64) -> Result<(), Error> {
         let selection = Selection { since: None, prefixes: self.prefixes.clone() };
         let mut tape = Tape::select(self.target.clone(), Some(from), selection).await?;
+        let mut hashes = BTreeMap::new();
         while tape.cursor() < self.unread.end {
-            for order in tape.next().await?.orders {
-                if let Some(attestation) = Attestation::in_order(&order) {
+            let block = tape.next().await?;
+            hashes.insert(block.number, block.hash);
+            for order in block.orders {
+                if let Some(attestation) = Attestation::in_order(&order).filter(|it| it.block < block.number)
+                {
                     self.found.entry(attestation).or_default().insert(order.publisher);
                 }
             }
         }
+        // The signers may have given the attested block up, and the tape then has another of that number.
+        self.found.retain(|it, _| hashes.get(&it.block).is_none_or(|hash| *hash == it.hash));
         Ok(())
     }
 
@@ -226,10 +233,10 @@ impl Attestations {
     }
 
     /// The oldest comes first. An honest clerk is among those that attest each. Two for one block show that honest
-    /// engines differ, and neither is trusted then.
+    /// engines differ, and neither is trusted then. So none is until the search has come back to its block.
     pub fn trusted(&self) -> Vec<Attestation> {
-        let backed =
-            Vec::from_iter(self.found.keys().filter(|it| 3 * self.clerks_for(it) > self.clerks.len()));
+        let read = self.found.keys().filter(|it| it.block >= self.unread.end);
+        let backed = Vec::from_iter(read.filter(|it| 3 * self.clerks_for(it) > self.clerks.len()));
         backed.chunk_by(|a, b| a.block == b.block).filter(|it| it.len() == 1).map(|it| *it[0]).collect()
     }
 }

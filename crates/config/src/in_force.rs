@@ -72,7 +72,7 @@ pub fn check_only_names_signers(ran: &Roster, offered: &Venue, permit: &Permit) 
     let cause = format!(
         "it is cut short, out of date or edited: {difference} from the venue that this node has run, which only a \
          signed roster can change. Put back the rosters.toml in the node's data_dir, and make the change with `evencast \
-         venue`. Delete that copy only if it is the wrong one, as another member's fingerprint shows"
+         venue`. Move that copy aside only if it is the wrong one, as another member's fingerprint shows"
     );
     Err(FileError::new(permit.venue_file(), cause))
 }
@@ -180,7 +180,7 @@ fn check_same_venue(kept: &Venue, offered: &Venue, path: &Path) -> Result<(), St
         format!(
             "it has another founding roster than {path}, so one of them is damaged, edited or of another venue. \
              Compare their fingerprints with another member's, by `evencast validate --venue FILE`. Replace the venue \
-             file if it is wrong. Otherwise delete this one, or empty the data_dir if the venue was founded anew"
+             file if it is wrong. Otherwise move this one aside, or use a new data_dir if the venue was founded anew"
         )
     })
 }

@@ -73,7 +73,10 @@ impl Chores {
                 self.shared.seat.clear();
             }
             match self.signals.take() {
-                Some(Request::Stop) => break,
+                Some(Request::Stop) => {
+                    self.shared.is_stopping.store(true, Ordering::Release);
+                    self.shared.starts_again.store(false, Ordering::Release);
+                }
                 Some(Request::Reload) => {
                     self.shared.config_error.store(self.config.reload().map(Arc::new));
                     self.shared.tokens_digest.store(Some(self.config.tokens_digest.clone().into()));

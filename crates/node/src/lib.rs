@@ -65,8 +65,13 @@ pub use tuning::SPIN;
 /// it from the main thread before any other has started.
 pub fn run(config_file: &Path, parts: Parts) -> anyhow::Result<()> {
     prepare_process();
+    let launch = evencast_sys::host::Launch::note();
     let (driver, mut chores) = start::assemble(config_file, parts)?;
-    supervise(&mut chores, || driver.run())
+    supervise(&mut chores, || driver.run())?;
+    match chores.shared.starts_again.load(Ordering::Acquire) {
+        true => Err(anyhow::Error::new(launch.repeat()).context("the node cannot start itself again")),
+        false => Ok(()),
+    }
 }
 
 /// Runs `drive` on the core thread and the chores on this one, until either ends.
@@ -85,7 +90,9 @@ fn supervise(
         notify_systemd("READY=1");
         let kept = chores.run();
         tracing::info!("stopping");
-        notify_systemd("STOPPING=1");
+        if !shared.starts_again.load(Ordering::Acquire) {
+            notify_systemd("STOPPING=1");
+        }
         shared.is_stopping.store(true, Ordering::Release);
         shared.waker.wake();
         core.join().expect("a panic aborts").and(kept)

@@ -23,6 +23,8 @@ pub struct Shared {
     pub seat: Seat,
     pub has_moved_seat: AtomicBool,
     pub is_stopping: AtomicBool,
+    /// It is stopping in order to start afresh.
+    pub starts_again: AtomicBool,
     pub durable: AtomicU64,
     /// This host's probes may leave by another uplink than its copies.
     pub uplink_doubt: ArcSwap<Option<UplinkDoubt>>,
@@ -71,6 +73,7 @@ impl Shared {
             seat: Seat::default(),
             has_moved_seat: AtomicBool::new(false),
             is_stopping,
+            starts_again: AtomicBool::new(false),
             durable,
             uplink_doubt: ArcSwap::default(),
             roster,

@@ -11,7 +11,7 @@ use rand_chacha::ChaCha8Rng;
 use rustc_hash::FxHashMap;
 
 use crate::Outbox;
-use crate::archive::{Found, ReadError, Reader};
+use crate::archive::{Audience, Found, ReadError, Reader};
 use crate::note::{Form, MOST_WINDOWS, Note, PIECE_BYTES, PRESENT, WINDOW_BYTES, WINDOW_PIECES};
 
 /// A follower renews it three times as often.
@@ -105,9 +105,11 @@ impl Feeder {
             }
             self.scanned_at = now;
         }
-        let (before, next) = (out.len(), tape.numbers().end);
+        let (before, next) = (out.len(), tape.offered_end());
         let is_sound = if (ask.form, ask.number) == (Form::Start, PRESENT) {
-            out.extend(self.present.pieces(now, ledger, ask.offset).map(|note| (from, note)));
+            if tape.serves_checkpoint(Audience::Peers, ledger.blocks()) {
+                out.extend(self.present.pieces(now, ledger, ask.offset).map(|note| (from, note)));
+            }
             true
         } else {
             answer(tape, from, &ask, out).is_some()
@@ -146,21 +148,23 @@ fn answer(tape: &Reader, to: NodeId, ask: &Ask, out: &mut Outbox) -> Option<()> 
         return Some(());
     }
     while out.len() < full {
-        let found = match if ask.form == Form::Start { checkpoint(tape, number) } else { tape.find(number) } {
-            Ok(found) => found,
-            Err(ReadError::NotYet) => break,
-            // The asker then learns where the tape ends, and can leap too.
-            Err(_) if number > ask.number || tape.is_awaited(number) => break,
-            Err(error) => {
-                let wants_start = ask.form != Form::Whole || ask.offset == u32::MAX;
-                let first = match error {
-                    ReadError::TooOld { .. } if wants_start => tape.safe_start(),
-                    _ => tape.next_held(number),
-                };
-                out.extend((first > number).then(|| (to, Note::TooOld { first }.encode().into())));
-                return None;
-            }
-        };
+        let found =
+            match if ask.form == Form::Start { checkpoint(tape, number) } else { tape.find_for_peer(number) }
+            {
+                Ok(found) => found,
+                Err(ReadError::NotYet) => break,
+                // The asker then learns where the tape ends, and can leap too.
+                Err(_) if number > ask.number || tape.is_awaited(number) => break,
+                Err(error) => {
+                    let wants_start = ask.form != Form::Whole || ask.offset == u32::MAX;
+                    let first = match error {
+                        ReadError::TooOld { .. } if wants_start => tape.safe_start(),
+                        _ => tape.next_held(number),
+                    };
+                    out.extend((first > number).then(|| (to, Note::TooOld { first }.encode().into())));
+                    return None;
+                }
+            };
         // A roll call asks what would move a ledger. Only an entry that has no brief can be cut short.
         if offset == u32::MAX
             && ask.form == Form::Whole
@@ -189,10 +193,11 @@ fn answer(tape: &Reader, to: NodeId, ask: &Ask, out: &mut Outbox) -> Option<()> 
 
 /// Blocks that were fetched late have no checkpoint before them.
 fn checkpoint(tape: &Reader, number: u64) -> Result<Found, ReadError> {
-    tape.base(number).or_else(|error| match error {
+    let base = tape.base(number).or_else(|error| match error {
         ReadError::Unreadable(_) => tape.base_after(number).ok_or(error),
         _ => Err(error),
-    })
+    })?;
+    tape.serves_checkpoint(Audience::Peers, base.place.numbers.start).then_some(base).ok_or(ReadError::NotYet)
 }
 
 fn pieces(

@@ -73,6 +73,10 @@ impl Follower {
         self.peers = peers;
     }
 
+    pub fn take_peers(&mut self) -> Vec<Peer> {
+        std::mem::take(&mut self.peers)
+    }
+
     pub fn feed(&self) -> Option<NodeId> {
         self.feed.as_ref().map(|it| it.peer)
     }

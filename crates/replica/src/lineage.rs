@@ -9,8 +9,6 @@ use std::ops::Range;
 
 use evencast_types::{Committee, Roster, TapeEnd};
 
-use crate::Entry;
-
 /// A branch goes by the number of the roster that began it. The first tape's is zero.
 type Branch = u32;
 
@@ -22,7 +20,7 @@ pub(crate) struct Lineage {
 }
 
 impl Lineage {
-    /// `era_of_named` gives the [era](Entry::era) of the block that a restart names, if that is held.
+    /// `era_of_named` gives the [era](crate::Entry::era) of the block that a restart names, if that is held.
     pub fn of(roster: &Roster, mut era_of_named: impl FnMut(TapeEnd) -> Option<u32>) -> Self {
         let restarts = Vec::from_iter(roster.committees().iter().filter_map(|it| Some((it, it.restart?))));
         let [_, .., (_, latest)] = restarts[..] else { return Self::default() };
@@ -61,13 +59,13 @@ impl Lineage {
         self.stretches.last().map_or(0, |it| it.0.end)
     }
 
-    /// Whether the entry is on the tape. None if that is not known.
-    pub fn upholds(&self, entry: &Entry) -> Option<bool> {
-        let last = entry.numbers().end.saturating_sub(1);
+    /// Whether the entry with these blocks and this [era](crate::Entry::era) is on the tape. None if that is not known.
+    pub fn upholds(&self, numbers: &Range<u64>, era: u32) -> Option<bool> {
+        let last = numbers.end.saturating_sub(1);
         let Some((_, owner)) = self.stretches.iter().find(|it| it.0.contains(&last)) else {
             return Some(true);
         };
-        owner.map(|owner| owner == self.branch_of(entry.era()))
+        owner.map(|owner| owner == self.branch_of(era))
     }
 
     fn branch_of(&self, era: u32) -> Branch {

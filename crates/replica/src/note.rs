@@ -1,5 +1,6 @@
 //! What one member's replica says to another's. Nothing in a note is believed until a certificate bears it out.
 
+use evencast_tape::Hash;
 use serde::{Deserialize, Serialize};
 
 /// With its fields and its frame, a piece fills a datagram.
@@ -59,7 +60,13 @@ pub enum Note<'a> {
     /// From a clerk that signs alone.
     AskSynced,
     /// The sender's disk has the blocks before `next`, but for this range, which it is still fetching.
-    Synced { next: u64, awaited: (u64, u64) },
+    Synced {
+        next: u64,
+        awaited: (u64, u64),
+        /// Of the block before `next`. Release 0.5.0 gives none.
+        #[serde(deserialize_with = "or_zero")]
+        hash: Option<Hash>,
+    },
     /// A clerk's answer to `Reach`, while its tape is far behind though it hears a quorum.
     Starved,
 }

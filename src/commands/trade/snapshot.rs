@@ -74,9 +74,9 @@ impl Args {
                     let (sha256, clerks) = (hex::encode(it.name.sha256), all.clerks_for(it));
                     say(format!("{} {sha256} {clerks}/{} {members}", it.block, all.clerks.len()))?;
                 }
-                let blocks = Vec::from_iter(all.found.keys().map(|it| it.block));
+                let blocks = Vec::from_iter(all.found.keys().map(|it| (it.block, it.hash)));
                 if let Some(pair) = blocks.windows(2).rfind(|it| it[0] == it[1]) {
-                    anyhow::bail!("the engines differ after block {}", pair[0]);
+                    anyhow::bail!("the engines differ after block {}", pair[0].0);
                 }
             }
             Self::Restore { engine, file, node } => {

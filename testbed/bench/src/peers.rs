@@ -300,7 +300,7 @@ impl<'a> Responder<'a> {
             }
             // It confirms an order once a peer says that it has the block too.
             Frame::Tape { note } if Note::decode(note) == Some(Note::AskSynced) => {
-                let note = Note::Synced { next: u64::MAX, awaited: (0, 0) }.encode();
+                let note = Note::Synced { next: u64::MAX, awaited: (0, 0), hash: None }.encode();
                 self.answer(now, peer, &Frame::Tape { note: &note });
             }
             Frame::Follow { .. } => {

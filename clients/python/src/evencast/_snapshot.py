@@ -61,7 +61,7 @@ class Snapshot:
     def disputed_in(self, block: Block) -> set[int]:
         """The members that attest, in this later block, another state after this snapshot's block."""
         own = self.block, self.hash, self.sha256
-        return {by for by, it in _claims(self.engine, block.orders) if it[0] == self.block and it != own}
+        return {by for by, it in _claims(self.engine, block.orders) if it[:2] == own[:2] and it != own}
 
     def keep(self, folder: str | os.PathLike[str]) -> None:
         """Writes it where an archive serves it from, and deletes the engine's older ones."""
@@ -112,7 +112,11 @@ def _claims(engine: str, orders: list[TapeOrder]) -> Iterator[tuple[int, _Claim]
 
 
 def _search(engine: str, target: Target) -> Iterator[dict[_Claim, set[int]]]:
-    """Who has attested what, after each further stretch of the tape, from its end backwards."""
+    """Who has attested what, after each further stretch of the tape, from its end backwards.
+
+    A claim is given once the search has come back to its block, so that every rival is known, and only if the
+    tape has that block. The signers may have given it up.
+    """
 
     def read_from(start: int | None) -> Tape:
         prefixes = [_PREFIX + engine.encode() + b" "]
@@ -128,18 +132,22 @@ def _search(engine: str, target: Target) -> Iterator[dict[_Claim, set[int]]]:
         end = tape.cursor
     found, first, stride = defaultdict[_Claim, set[int]](set), max(end - _MOST_SEARCHED, 0), _FIRST_SEARCHED
     while first < end:
-        start = max(end - stride, first)
+        start, hashes = max(end - stride, first), dict[int, str]()
         try:
             with read_from(start) as tape:
                 for _, block in zip(range(start, end), tape, strict=False):
+                    hashes[block.number] = block.hash
                     for member, claim in _claims(engine, block.orders):
-                        found[claim].add(member)
+                        if claim[0] < block.number:
+                            found[claim].add(member)
         except TooOld as error:
             if error.first <= start:
                 raise
             first = error.first
             continue
-        yield found
+        for claim in [it for it in found if hashes.get(it[0], it[1]) != it[1]]:
+            del found[claim]
+        yield {claim: members for claim, members in found.items() if claim[0] >= start}
         end, stride = start, 2 * stride
 
 

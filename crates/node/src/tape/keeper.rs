@@ -175,6 +175,8 @@ impl Keeper {
     /// False if the node is stopping.
     pub fn handle(&mut self, input: Input) -> bool {
         match input {
+            Input::Stop => return false,
+            _ if self.replica.has_cut_back() => {}
             Input::Outlook(outlook) => {
                 self.replica.set_roster(Arc::clone(&outlook.roster));
                 if !outlook.peers.iter().map(|it| it.0).eq(self.outlook.peers.iter().map(|it| it.0)) {
@@ -214,7 +216,6 @@ impl Keeper {
             Input::Synced(Err(error)) => {
                 self.sync_error = Some(format!("the disk does not sync its blocks: {error}"))
             }
-            Input::Stop => return false,
         }
         true
     }
@@ -263,12 +264,22 @@ impl Keeper {
 
     /// Returns how long to wait for the next input.
     pub fn turn(&mut self, now: Instant) -> Duration {
+        if self.replica.has_cut_back() {
+            return TURN;
+        }
         let shown = self.setup.reader.shown_end();
         match self.replica.is_fed_by_clerk() {
             true => self.at_hand = AtHand::default(),
             false => self.at_hand.follow(&self.setup.log, self.replica.ledger()),
         }
         let has_more = self.replica.advance(now, &Logged(&self.setup.log, &self.outlook, &self.at_hand));
+        if self.replica.has_cut_back() {
+            // The core and the API have taken those blocks for final, and nothing but a start makes them forget that.
+            tracing::warn!("the node starts afresh, since it has set its last blocks aside");
+            self.clerking.stop(&self.desk);
+            self.machine.start_again();
+            return TURN;
+        }
         if self.replica.trouble().is_none() && self.replica.ledger().blocks() > 0 {
             self.machine.note_tip(self.replica.ledger().tip());
         }

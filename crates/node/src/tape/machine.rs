@@ -35,6 +35,9 @@ pub(super) trait Machine {
     /// The clerk gives its outputs to [`SharedWithTape::carry`]. Attempts to start it have been `failing_for` so long.
     fn start_clerk(&self, setup: evencast_clerk::Setup, failing_for: Duration) -> io::Result<Box<dyn Clerk>>;
 
+    /// Stops the whole node, and starts it afresh.
+    fn start_again(&self);
+
     /// The node must keep the rosters that it names.
     fn note_tip(&self, _: &Tip) {}
 
@@ -76,6 +79,14 @@ impl Machine for Threads {
     fn start_clerk(&self, setup: evencast_clerk::Setup, failing_for: Duration) -> io::Result<Box<dyn Clerk>> {
         let (disk, desk) = (FileDisk::open(&self.clerk_dir, failing_for)?, Arc::clone(&self.desk));
         Ok(Box::new(ClerkThread::start((setup, disk), desk, Arc::clone(&self.socket), self.clocks.clone())?))
+    }
+
+    fn start_again(&self) {
+        if !self.shared.is_stopping.load(Ordering::Acquire) {
+            self.shared.starts_again.store(true, Ordering::Release);
+            self.shared.is_stopping.store(true, Ordering::Release);
+            self.shared.waker.wake();
+        }
     }
 
     fn note_end_of_epoch(&self, certificate: &Certificate) {

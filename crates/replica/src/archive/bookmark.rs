@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::file::{Found, HEADER_BYTES, MAGIC, Name, Place};
-use super::{ReadError, Reader};
+use super::{Audience, ReadError, Reader, Stamp};
 use crate::Entry;
 
 /// The record that one reader had last.
@@ -16,17 +16,20 @@ pub struct Bookmark(Option<(Name, Place)>);
 
 impl Reader {
     /// As [`Self::stored_entry`]. If the entry follows the bookmark's or begins a segment, only it is read.
-    pub fn next_entry(&self, number: u64, bookmark: &mut Bookmark) -> Result<(Entry, Bytes), ReadError> {
-        if !self.has_come(number) {
-            return Err(ReadError::NotYet);
-        }
-        let following = self.unindexed_holder(number).and_then(|name| {
-            let found = self.record_after(name, number, bookmark)?;
-            Some((found.entry().ok()?, name, found.place))
-        });
-        let (read, name, place) = following.map_or_else(|| self.placed_entry(number), Ok)?;
-        bookmark.0 = Some((name, place));
-        Ok(read)
+    pub fn next_entry(
+        &self,
+        number: u64,
+        bookmark: &mut Bookmark,
+    ) -> Result<(Entry, Bytes, Stamp), ReadError> {
+        self.serve(Audience::Clients, number, || {
+            let following = self.unindexed_holder(number).and_then(|name| {
+                let found = self.record_after(name, number, bookmark)?;
+                Some((found.entry().ok()?, name, found.place))
+            });
+            let (read, name, place) = following.map_or_else(|| self.placed_entry(number), Ok)?;
+            bookmark.0 = Some((name, place));
+            Ok(read)
+        })
     }
 
     /// Only an unbroken run of records is trusted, since after damage an order's bytes could pass for one.

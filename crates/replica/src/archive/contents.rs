@@ -66,6 +66,10 @@ pub(super) struct Contents {
     pub gone: Ranges,
     /// The first block that only peers may have as yet.
     pub withheld: u64,
+    /// The first that nobody may have, since a restart has given it up or may have.
+    pub disowned: u64,
+    /// The blocks that have been set aside, each time.
+    pub cuts: Vec<Range<u64>>,
     pub lineage: Arc<Lineage>,
     /// The blocks that it does not uphold, as far as the files have been read. Readers are told that they are missing.
     pub hidden: Ranges,
@@ -110,13 +114,6 @@ impl Contents {
 
     pub fn awaited(&self) -> Ranges {
         Ranges::from(self.leapt.start.max(self.floor())..self.leapt.end.min(self.next())).without(&self.held)
-    }
-
-    /// The first block that readers wait for. Hidden blocks may prove to stand once the tape has come to the last restart.
-    pub fn shown_end(&self) -> u64 {
-        let numbers = self.numbers();
-        let undecided = self.hidden.next(numbers.start).filter(|_| self.next() < self.lineage.end());
-        self.withheld.min(numbers.end).min(undecided.unwrap_or(u64::MAX))
     }
 
     pub fn index(&self, name: Name) -> Option<&Index> {

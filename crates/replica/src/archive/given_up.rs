@@ -5,23 +5,38 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use evencast_durable::{DurableFile, make_folder, read_around_errors, rename, sync_folder};
-use evencast_types::Roster;
+use evencast_tape::Tip;
+use evencast_types::{Roster, TapeEnd};
 
 use super::Archive;
 use super::contents::Kept;
 use super::file::{Kind, Name, Scan};
 
+/// The folders of given-up blocks begin so, and end with the roster's number.
+pub(super) const ASIDE: &str = "given-up-by-roster-";
+
 impl Archive {
-    /// Leaves only the entries that end by block `end`. Each file that changes is first kept whole, in the folder that it
-    /// returns. The archive must then be opened again.
-    pub(crate) fn cut_back(&mut self, end: u64, roster: &Roster) -> io::Result<PathBuf> {
+    /// Where the latest restart is that went on from a block of the tape that ends at `tip`.
+    pub(crate) fn standing_end(&self, tip: &Tip, roster: &Roster) -> Option<u64> {
+        let is_own = |end: &TapeEnd| self.reader.parent_of(end.next).is_none_or(|hash| hash == end.parent);
+        tip.passed_restarts(roster).find(is_own).map(|it| it.next)
+    }
+
+    /// Leaves only the entries that end by block `end`. Each file that changes is first kept whole, in another folder.
+    /// The archive must then be opened again.
+    pub(crate) fn cut_back(&mut self, end: u64, roster: &Roster) -> io::Result<()> {
         self.sync()?;
         self.drop_patch();
         let aside = self.make_aside(roster)?;
+        self.reader.lock().cuts.push(end..u64::MAX);
         for name in self.files_within(end..u64::MAX) {
             self.cut_file(name, end, &aside.join(name.to_string()))?;
         }
-        Ok(aside)
+        tracing::warn!(
+            "the signers have restarted the tape at block {end}, so the later blocks have gone to {}",
+            aside.display()
+        );
+        Ok(())
     }
 
     /// The same for blocks that a leap has left behind, so that the later files stay, and the archive stays open.
@@ -39,13 +54,14 @@ impl Archive {
             let _closed = (contents.files.remove(&name), contents.unindex(name));
             contents.files.extend(left);
             contents.renamings += 1;
+            contents.cuts.push(numbers.clone());
             contents.recount();
         }
         Ok(aside)
     }
 
     fn make_aside(&self, roster: &Roster) -> io::Result<PathBuf> {
-        let aside = self.reader.dir.join(format!("given-up-by-roster-{}", roster.number()));
+        let aside = self.reader.dir.join(format!("{ASIDE}{}", roster.number()));
         make_folder(&aside).map(|()| aside)
     }
 

@@ -23,8 +23,11 @@ impl Archive {
             return;
         }
         let lineage = Lineage::of(roster, |end| self.era_of_named(end));
-        let is_revoked =
-            |number| self.reader.held_entry(number).is_ok_and(|it| lineage.upholds(&it.0) != Some(true));
+        let is_revoked = |number| {
+            self.reader
+                .held_entry(number)
+                .is_ok_and(|it| lineage.upholds(&it.0.numbers(), it.0.era()) != Some(true))
+        };
         let mut hidden = Ranges::default();
         for (numbers, is_known) in lineage.stretches() {
             match is_known {
@@ -49,6 +52,6 @@ impl Archive {
 
     /// Whether the entry is known to be on no tape.
     pub(crate) fn is_revoked(&self, entry: &crate::Entry) -> bool {
-        self.reader.lock().lineage.upholds(entry) == Some(false)
+        self.reader.lock().lineage.upholds(&entry.numbers(), entry.era()) == Some(false)
     }
 }

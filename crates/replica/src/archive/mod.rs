@@ -7,6 +7,7 @@
 mod bookmark;
 mod contents;
 mod file;
+mod gate;
 mod given_up;
 mod gleaner;
 mod hidden;
@@ -17,6 +18,7 @@ mod reader;
 mod retention;
 mod salvage;
 mod scrubber;
+mod taken_back;
 
 use std::fs;
 use std::io;
@@ -32,12 +34,15 @@ pub use bookmark::Bookmark;
 use contents::{Kept, Last};
 pub use file::Found;
 use file::{Index, Kind, MAGIC, Name, Place};
+pub(crate) use gate::Audience;
+pub use gate::Stamp;
 pub use gleaner::{Gleaner, Lacking, Needy};
 use holes::Holes;
 pub use open::Resumed;
 pub(crate) use patch::Patch;
 pub use reader::{ReadError, Reader};
 pub use scrubber::Scrubber;
+pub(crate) use taken_back::TakenBack;
 
 /// A segment has this name until it is on disk.
 const NEW_SEGMENT: &str = ".new.tape";
@@ -62,6 +67,10 @@ pub struct Archive {
 impl Archive {
     pub fn reader(&self) -> &Reader {
         &self.reader
+    }
+
+    pub fn retention_bytes(&self) -> u64 {
+        self.retention_bytes
     }
 
     pub fn set_roster(&mut self, roster: Arc<Roster>) {

@@ -11,6 +11,7 @@ use evencast_durable::{Disk, RealDisk};
 use evencast_tape::{Hash, Ledger};
 use evencast_types::Instant;
 
+use super::Audience;
 use super::contents::Contents;
 use super::file::{Found, Index, Kind, Name, Place, Scan, damaged};
 use crate::ranges::Ranges;
@@ -41,13 +42,9 @@ impl Reader {
     }
 
     pub fn on(disk: Arc<dyn Disk>, dir: &Path, now: Instant) -> Self {
-        let contents = Contents { ended_at: now, grown_at: now, withheld: u64::MAX, ..Contents::default() };
+        let (withheld, disowned) = (u64::MAX, u64::MAX);
+        let contents = Contents { ended_at: now, grown_at: now, withheld, disowned, ..Contents::default() };
         Self { dir: dir.into(), disk, contents: Arc::new(Mutex::new(contents)) }
-    }
-
-    /// Keeps [`Self::entry`] from giving that block and later ones.
-    pub(crate) fn withhold(&self, first: u64) {
-        self.lock().withheld = first;
     }
 
     pub fn is_open(&self) -> bool {
@@ -76,15 +73,8 @@ impl Reader {
 
     /// The same, with its bytes.
     pub fn stored_entry(&self, number: u64) -> Result<(Entry, Bytes), ReadError> {
-        if !self.has_come(number) {
-            return Err(ReadError::NotYet);
-        }
-        let stored = self.held_entry(number)?;
-        let contents = self.lock();
-        if contents.hidden.contains(number) || contents.lineage.upholds(&stored.0) != Some(true) {
-            return Err(io::Error::other("a later restart of the tape may have given the block up").into());
-        }
-        Ok(stored)
+        self.serve(Audience::Clients, number, || self.held_entry(number))
+            .map(|(entry, bytes, _)| (entry, bytes))
     }
 
     /// The same, even if it is withheld or lies beyond the tape's end.
@@ -127,14 +117,6 @@ impl Reader {
             .or_else(by_base)
     }
 
-    /// Whether [`Self::entry`] gives the block, or an error that no wait is likely to end.
-    pub fn has_come(&self, number: u64) -> bool {
-        let contents = self.lock();
-        let awaited = contents.awaited();
-        let may_yet_stand = contents.hidden.contains(number) && !awaited.is_empty();
-        number < contents.shown_end() && !awaited.contains(number) && !may_yet_stand
-    }
-
     pub(crate) fn is_awaited(&self, number: u64) -> bool {
         self.lock().awaited().contains(number)
     }
@@ -149,11 +131,6 @@ impl Reader {
     pub fn missing(&self) -> Vec<Range<u64>> {
         let contents = self.lock();
         contents.lacking().without(&contents.awaited()).iter().collect()
-    }
-
-    /// The first block that [`Self::entry`] does not give yet.
-    pub fn shown_end(&self) -> u64 {
-        self.lock().shown_end()
     }
 
     /// The blocks that it holds, awaits or misses.
@@ -197,8 +174,14 @@ impl Reader {
         base.flatten().ok_or_else(|| self.why_not(number))
     }
 
+    /// The first checkpoint after this block, for an archive.
+    pub fn checkpoint_after(&self, number: u64) -> Option<Bytes> {
+        let base = self.base_after(number)?;
+        self.serves_checkpoint(Audience::Clients, base.place.numbers.start).then(|| base.read().ok())?
+    }
+
     /// The first sound base of a segment that begins after this block.
-    pub fn base_after(&self, mut number: u64) -> Option<Found> {
+    pub(crate) fn base_after(&self, mut number: u64) -> Option<Found> {
         loop {
             number = self.lock().segments(number.checked_add(1)?..u64::MAX).next()?.first;
             if let Ok(base) = self.base(number) {

@@ -60,6 +60,11 @@ impl<S: Suite> Replica<S> {
         {
             return true;
         }
+        if let Some(entry) = self.next_taken_back()
+            && self.append(now, entry, None)
+        {
+            return true;
+        }
         if let Some((bytes, peer, _)) = self.kept_brief.take_if(|it| now >= it.2) {
             if let Ok(Some(entry)) = self.read_entry(Form::Bare, bytes.clone(), stream) {
                 self.follower.want_briefs();
@@ -120,6 +125,9 @@ impl<S: Suite> Replica<S> {
     }
 
     fn append(&mut self, now: Instant, mut entry: Entry, source: Option<NodeId>) -> bool {
+        if self.given_up_from.is_some() {
+            return false;
+        }
         let first = self.ledger.blocks();
         let trouble = match self.ledger.admit::<S>(Evidence::Blocks(&entry.certified), &self.roster) {
             Ok(()) => {
@@ -135,7 +143,10 @@ impl<S: Suite> Replica<S> {
                 return true;
             }
             Err(_) if entry.certified.tip().blocks <= first => None,
-            Err(why) => Trouble::of(why, first),
+            Err(why) => {
+                self.heed_rejection(why);
+                Trouble::of(why, first)
+            }
         };
         match source {
             Some(peer) if trouble == Some(Trouble::RosterBehind) => self.follower.drop_source(peer),
@@ -154,7 +165,10 @@ impl<S: Suite> Replica<S> {
         let (numbers, (bytes, bare_bytes)) =
             (self.ledger.blocks()..entry.certified.tip().blocks, entry.encode_after(&self.ledger));
         self.archive.append(numbers.clone(), bare_bytes, &bytes)?;
-        self.feeder.handle_entry(now, numbers, &bytes[..bare_bytes], &mut self.out);
+        self.archive.reader().disown(self.disowned_from(entry.certified.tip()));
+        if self.archive.reader().find_for_peer(numbers.start).is_ok() {
+            self.feeder.handle_entry(now, numbers, &bytes[..bare_bytes], &mut self.out);
+        }
         Ok(())
     }
 

@@ -14,11 +14,11 @@ pub enum Trouble {
     )]
     Fork(u64),
     #[error(
-        "the signers have restarted it without this node's last blocks; if they mean to give those up, stop the node and delete its folder `tape`"
+        "the signers have restarted it after a block that is not on this node's tape; if they named the right one, stop the node, move its folder `tape` to a safe place, and start it again"
     )]
-    GivenUp,
+    OtherTape,
     #[error(
-        "its clerks were named by another roster than this node has under that number; that roster must stand, so delete `rosters.toml` and start the node with a venue file that has it"
+        "its clerks were named by another roster than this node has under that number; that roster must stand, so move `rosters.toml` to a safe place and start the node with a venue file that has it"
     )]
     OtherRoster,
 }
@@ -28,7 +28,7 @@ impl Trouble {
         match why {
             Rejection::Fork => Some(Self::Fork(wanted)),
             Rejection::RosterBehind => Some(Self::RosterBehind),
-            Rejection::Astray => Some(Self::GivenUp),
+            Rejection::Astray => Some(Self::OtherTape),
             _ => None,
         }
     }

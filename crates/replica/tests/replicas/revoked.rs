@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::path::Path;
 
-use evencast_replica::{Entry, Mender, Reader, Trouble, Vault};
+use evencast_replica::{Bookmark, Entry, Mender, Reader, Vault};
 use evencast_tape::{Block, Certified, Ledger, Row};
 use evencast_types::{NodeId, Roster, Sequence};
 
@@ -37,7 +37,7 @@ fn ledger_of(roster: &Roster, tape: &[Certified]) -> Ledger {
     ledger
 }
 
-fn grown(roster: &Roster, tape: &[Certified], end: u64, edit: impl Fn(&mut Block)) -> Vec<Certified> {
+pub fn grown(roster: &Roster, tape: &[Certified], end: u64, edit: impl Fn(&mut Block)) -> Vec<Certified> {
     let (mut ledger, mut tape) = (ledger_of(roster, tape), tape.to_vec());
     for number in ledger.blocks()..end {
         tape.push(signed_with(roster, &ledger, number, None, &edit));
@@ -71,6 +71,7 @@ impl Tapes {
     fn shown(&self, reader: &Reader) -> Vec<u64> {
         let stands = |number: &u64| {
             let given = reader.entry(*number).ok();
+            assert_eq!(given, reader.next_entry(*number, &mut Bookmark::default()).ok().map(|it| it.0));
             given
                 .inspect(|it| assert!(it.certified == self.standing[*number as usize], "block {number}"))
                 .is_some()
@@ -145,21 +146,14 @@ impl Tapes {
 
 #[test]
 fn a_node_replaces_the_blocks_of_a_restart_that_was_taken_back() {
-    for second in [Second::GoesOn, Second::TakesBack] {
+    for second in [Second::GoesOn, Second::TakesBack, Second::TakesBackOrders] {
         let mut tapes = Tapes::new(second);
         assert_eq!(tapes.rejoin(), Vec::from_iter(0..40));
-        assert_eq!(tapes.venue.path(2).join("given-up-by-roster-2").exists(), second == Second::TakesBack);
+        assert_eq!(tapes.venue.path(2).join("given-up-by-roster-2").exists(), second != Second::GoesOn);
         tapes.venue.start(2);
         tapes.venue.run(SECOND);
         assert_eq!(tapes.shown(&tapes.venue.nodes[2].reader), Vec::from_iter(0..40));
     }
-}
-
-#[test]
-fn a_node_that_has_taken_revoked_orders_for_final_hides_them_and_says_so() {
-    let mut tapes = Tapes::new(Second::TakesBackOrders);
-    assert_eq!(tapes.rejoin(), Vec::from_iter(0..17));
-    assert_eq!(tapes.venue.nodes[2].replica.as_ref().unwrap().trouble(), Some(&Trouble::GivenUp));
 }
 
 #[test]

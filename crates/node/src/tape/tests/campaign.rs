@@ -189,7 +189,6 @@ impl Round {
             if self.ends_seats && venue.now().wall > since + Duration::from_secs(8) {
                 venue.restart_as_advised();
             }
-            venue.delete_tapes_as_advised();
             venue.have_all_traded(since)
                 && venue.running().all(|(_, it)| it.desk.status.load().stopped_because.is_none())
         });

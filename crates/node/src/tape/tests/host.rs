@@ -68,8 +68,9 @@ impl Host {
 
     fn files(&self) -> Vec<PathBuf> {
         let files = FOLDERS.iter().flat_map(|it| fs::read_dir(self.dir().join(it))).flatten();
-        let mut files =
-            Vec::from_iter(files.map(|it| it.unwrap().path()).filter(|it| !it.ends_with("clerk.new")));
+        let mut files = Vec::from_iter(
+            files.map(|it| it.unwrap().path()).filter(|it| it.is_file() && !it.ends_with("clerk.new")),
+        );
         files.sort();
         files
     }
@@ -85,7 +86,7 @@ impl Host {
         files.iter().for_each(|(path, bytes)| fs::write(self.dir().join(path), bytes).unwrap());
     }
 
-    pub fn empty(&self, folder: &str) {
+    fn empty(&self, folder: &str) {
         let _ = fs::remove_dir_all(self.dir().join(folder));
         fs::create_dir(self.dir().join(folder)).unwrap();
     }

@@ -82,17 +82,4 @@ impl Venue {
         self.run(2000);
         true
     }
-
-    pub fn delete_tapes_as_advised(&mut self) {
-        let says_so = |why: &String| why.contains("delete its folder `tape`");
-        let advised = self
-            .running()
-            .filter(|(_, it)| it.desk.status.load().stopped_because.as_ref().is_some_and(says_so));
-        for at in Vec::from_iter(advised.map(|it| it.0)) {
-            self.say(format!("the tape of {at} is deleted"));
-            self.hosts[at].process = None;
-            self.hosts[at].empty("tape");
-            self.start(at);
-        }
-    }
 }

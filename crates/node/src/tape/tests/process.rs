@@ -44,6 +44,7 @@ struct Innards {
     disk: FaultyDisk,
     clerk_dir: PathBuf,
     sync_at: Instant,
+    starts_again: bool,
     /// With when it is next due.
     clerk: Option<(evencast_clerk::Clerk<Production, FileDisk>, Mailbox, Instant)>,
 }
@@ -60,6 +61,10 @@ impl Machine for Rc<RefCell<Innards>> {
     fn sync(&self) {
         let it = &mut *self.borrow_mut();
         it.sync_at = it.sync_at.min(it.now.mono + Duration::from_millis(1 << it.rng.random_range(0..8)));
+    }
+
+    fn start_again(&self) {
+        self.borrow_mut().starts_again = true;
     }
 
     fn start_clerk(&self, setup: evencast_clerk::Setup, failing_for: Duration) -> io::Result<Box<dyn Clerk>> {
@@ -130,6 +135,7 @@ impl Process {
             disk,
             clerk_dir,
             sync_at: Instant::NEVER,
+            starts_again: false,
             clerk: None,
         }));
         Ok(Self {
@@ -148,6 +154,10 @@ impl Process {
             desk,
             reader,
         })
+    }
+
+    pub fn starts_again(&self) -> bool {
+        self.innards.borrow().starts_again
     }
 
     pub fn stop(mut self) {

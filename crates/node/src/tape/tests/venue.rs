@@ -199,6 +199,10 @@ impl Venue {
             notes.into_iter().for_each(|note| self.post(at, to, Letter::Note(voice, from, note)));
         }
         self.check_shown(at);
+        if self.hosts[at].process.as_ref().is_some_and(Process::starts_again) {
+            self.say(format!("host {at} has set blocks aside, and starts afresh"));
+            self.start(at);
+        }
     }
 
     fn stand_in_for_core(&mut self, at: usize, peers: &[usize], now: Now) {
