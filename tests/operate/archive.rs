@@ -104,11 +104,14 @@ fn an_archive_outlasts_the_nodes_retention_and_fetches_what_it_lacks_from_anothe
     venue.stop("away", "TERM");
     venue.wait_until_level("whole", "a");
     let (gone, mut orders) = (venue.status("whole")["next"].as_u64(), 1);
-    while venue.status("a")["tape"]["first"].as_u64() <= gone {
+    for _ in 0..10 {
         venue.publish_large("a", 12);
         orders += 12;
         venue.wait_until_level("whole", "a");
     }
+    assert_eq!(venue.status("a")["tape"]["first"], 0);
+    venue.age_tape("a");
+    wait_until(|| venue.status("a")["tape"]["first"].as_u64() > gone);
     let blocks = venue.blocks("whole", orders);
     let read = format!("tape --api unix:a.sock,unix:whole.sock --from 0 --count {orders}");
     assert_eq!(venue.ok(&read).lines().count(), orders);

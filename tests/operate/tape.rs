@@ -184,14 +184,15 @@ fn a_joiner_is_no_clerk_and_starts_from_a_checkpoint_once_the_first_blocks_are_g
     venue.shell("printf '[log]\\nretention_mib = 1\\n' > retention && sed -i '/^\\[log\\]/d; /retention_mib/d' ams.toml && cat retention >> ams.toml");
     venue.start("ams");
     venue.wait_until_healthy("ams");
-    wait_until(|| {
+    for _ in 0..6 {
         venue.shell(&format!(
             "yes {} | head -20 | {} publish --api unix:ams.sock > /dev/null",
             "x".repeat(4000),
             env!("CARGO_BIN_EXE_evencast")
         ));
-        venue.status("ams")["tape"]["first"].as_u64() > Some(0)
-    });
+    }
+    venue.age_tape("ams");
+    wait_until(|| venue.status("ams")["tape"]["first"].as_u64() > Some(0));
     venue.add("fra");
     venue.start("fra");
     wait_until(|| venue.status("fra")["tape"]["first"].as_u64() > Some(0));

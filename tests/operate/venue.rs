@@ -209,6 +209,14 @@ impl Venue {
             held == wanted
         });
     }
+
+    /// Starts the node again with its tape's closed files made old, since no block goes within 90 s.
+    pub fn age_tape(&mut self, name: &str) {
+        self.stop(name, "TERM");
+        self.shell(&format!("ls {name}/tape/*.tape | head -n -1 | xargs -r touch -d '2 minutes ago'"));
+        self.start(name);
+        self.wait_until_healthy(name);
+    }
 }
 
 impl Drop for Venue {

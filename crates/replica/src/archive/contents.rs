@@ -23,6 +23,8 @@ pub(super) struct Kept {
     pub held: Ranges,
     /// It is known to be a base and nothing else.
     pub is_bare: bool,
+    /// When its last block was written.
+    pub stored_at: Instant,
 }
 
 /// The segment that the tape ends in.

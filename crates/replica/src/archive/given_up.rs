@@ -86,7 +86,8 @@ impl Archive {
             rename(&path, aside)?;
             return sync_folder(&self.reader.dir).map(|()| None);
         };
-        let kept = Kept { bytes: length, held: index.held(), is_bare: last.numbers.is_empty() };
+        let kept =
+            Kept { bytes: length, held: index.held(), is_bare: last.numbers.is_empty(), stored_at: self.now };
         let Some(first_given_up) = given_up.first() else { return Ok(Some((name, kept))) };
         let bytes = read_around_errors(&index.file, length).0;
         DurableFile::replace(&self.reader.disk, &aside.with_extension("new"), aside, &bytes)?;

@@ -24,6 +24,7 @@ use std::fs;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use evencast_durable::{DurableFile, has_lost_name, is_full, make_folder, read_around_errors, rename};
 use evencast_tape::Ledger;
@@ -53,6 +54,11 @@ const SPARE: &str = "spare";
 pub struct Archive {
     reader: Reader,
     retention_bytes: u64,
+    pub(crate) least_age: Duration,
+    /// By the last call of [`Self::watch_disk`].
+    now: Instant,
+    /// What the young files took when it last looked for one to retire.
+    young_bytes: u64,
     /// Its share of the disk in bytes, and when it last looked whether that has grown.
     share: u64,
     looked_at: Instant,
@@ -117,7 +123,7 @@ impl Archive {
         last.index.places.push(place);
         kept.held.insert(numbers.clone());
         contents.held.insert(numbers);
-        (kept.bytes, kept.is_bare) = (kept.bytes + record.len() as u64, false);
+        (kept.bytes, kept.is_bare, kept.stored_at) = (kept.bytes + record.len() as u64, false, self.now);
         contents.bytes += record.len() as u64;
         Ok(())
     }
@@ -225,7 +231,7 @@ impl Archive {
             contents.leapt = contents.awaited().next(0).unwrap_or(contents.next())..name.first;
         }
         contents.renamings += 1;
-        contents.files.insert(name, Kept { bytes: writer.end(), held: Ranges::default(), is_bare: true });
+        contents.files.insert(name, Kept { bytes: writer.end(), is_bare: true, ..Kept::default() });
         let last = Last { name, index, has_lost_base: false, writer: Some(Arc::new(writer)) };
         // Those who follow the present are still reading the segment that has just closed.
         let closed = contents.last.replace(last).filter(|it| it.writer.is_some());

@@ -3,14 +3,16 @@
 use std::fs;
 use std::io;
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
 use evencast_durable::{DurableFile, is_full, make_folder};
 use evencast_tape::Ledger;
-use evencast_types::Roster;
+use evencast_types::{Instant, Roster};
 
 use super::contents::{Kept, Last};
 use super::file::{Kind, MAGIC, Name, Scan};
 use super::holes::Holes;
+use super::retention::LEAST_AGE;
 use super::{Archive, Reader};
 use crate::ranges::Ranges;
 
@@ -29,7 +31,7 @@ pub struct Resumed {
 impl Archive {
     /// The tape ends at the first damage after the last sound base. The sound blocks beyond that stay held, and are
     /// appended again once the damaged ones have come.
-    pub fn open(reader: Reader, retention_bytes: u64, roster: Arc<Roster>) -> io::Result<Self> {
+    pub fn open(now: Instant, reader: Reader, retention_bytes: u64, roster: Arc<Roster>) -> io::Result<Self> {
         make_folder(&reader.dir)?;
         let _ = fs::remove_dir_all(reader.dir.join(OLD_DRAFTS));
         let noted = Holes::read(&reader.dir);
@@ -39,7 +41,7 @@ impl Archive {
         (contents.leapt, contents.gone) = (noted.leapt.clone(), noted.gone.iter().cloned().collect());
         drop(contents);
 
-        for name in list(&reader, &lacking)? {
+        for name in list(now, &reader, &lacking)? {
             reader.check(name)?;
         }
         let segments: Vec<_> = reader.lock().segments(0..u64::MAX).rev().collect();
@@ -49,16 +51,27 @@ impl Archive {
         (contents.last, contents.renamings) = (last, contents.renamings + 1);
         let _unindexed = std::mem::take(&mut contents.indexed);
         drop(contents);
-        let (share, looked_at, crowded_bytes, salvaged, grounds) = Default::default();
-        let mut archive =
-            Self { reader, retention_bytes, share, looked_at, crowded_bytes, noted, grounds, salvaged };
+        let (share, looked_at, crowded_bytes, young_bytes, salvaged, grounds) = Default::default();
+        let mut archive = Self {
+            reader,
+            retention_bytes,
+            least_age: LEAST_AGE,
+            now,
+            young_bytes,
+            share,
+            looked_at,
+            crowded_bytes,
+            noted,
+            grounds,
+            salvaged,
+        };
         archive.take_up_share();
         Ok(archive)
     }
 
     pub fn open_for_good(reader: Reader, roster: Arc<Roster>) -> io::Result<Self> {
         reader.lock().is_for_good = true;
-        Self::open(reader, u64::MAX, roster)
+        Self::open(Instant::ZERO, reader, u64::MAX, roster)
     }
 
     /// Begins the tape, if there is none.
@@ -80,21 +93,25 @@ impl Archive {
 }
 
 /// Notes each file, with the blocks that the names promise. Returns those whose names cannot be taken at their word.
-fn list(reader: &Reader, lacking: &Ranges) -> io::Result<Vec<Name>> {
+///
+/// Nobody can read while the node is down, so a file is as old as it was when the last one was written.
+fn list(now: Instant, reader: &Reader, lacking: &Ranges) -> io::Result<Vec<Name>> {
     let mut sizes = Vec::new();
     for file in fs::read_dir(&reader.dir)? {
         let file = file?;
         if let Some(name) = file.file_name().to_str().and_then(Name::parse) {
-            sizes.push((name, file.metadata()?.len()));
+            let metadata = file.metadata()?;
+            sizes.push((name, metadata.len(), metadata.modified()?));
         }
     }
     sizes.sort_unstable();
+    let newest = sizes.iter().map(|it| it.2).max().unwrap_or(UNIX_EPOCH);
     let (mut contents, mut unclear) = (reader.lock(), Vec::new());
     contents.files.clear();
     contents.doubted.clear();
     contents.renamings += 1;
     let (mut next_segment, mut hides_end) = (None, false);
-    for (name, bytes) in sizes.into_iter().rev() {
+    for (name, bytes, written) in sizes.into_iter().rev() {
         let (end, is_unclear) = match name.kind {
             Kind::Aside(_) => (name.first, true),
             Kind::Patch(end) => (end, false),
@@ -106,7 +123,10 @@ fn list(reader: &Reader, lacking: &Ranges) -> io::Result<Vec<Name>> {
         if is_unclear || is_small || !lacking.within(name.first..end).is_empty() {
             unclear.push(name);
         }
-        contents.files.insert(name, Kept { bytes, held: (name.first..end).into(), is_bare: false });
+        let stored_at = now - newest.duration_since(written).unwrap_or_default();
+        contents
+            .files
+            .insert(name, Kept { bytes, held: (name.first..end).into(), is_bare: false, stored_at });
     }
     contents.recount();
     Ok(unclear)

@@ -57,13 +57,19 @@ impl Archive {
         // Any file of that name has no block that this one lacks.
         rename(&self.reader.dir.join(DRAFT), &self.reader.path(name))?;
         let mut contents = self.reader.lock();
-        contents
-            .files
-            .insert(name, Kept { bytes: patch.bytes(), held: (name.first..end).into(), is_bare: false });
+        contents.files.insert(
+            name,
+            Kept {
+                bytes: patch.bytes(),
+                held: (name.first..end).into(),
+                is_bare: false,
+                stored_at: self.now,
+            },
+        );
         contents.renamings += 1;
         let _unindexed = contents.unindex(name);
         contents.recount();
         drop(contents);
-        self.retire(self.allowed_bytes())
+        self.retire(self.allowed_bytes()).map(drop)
     }
 }

@@ -1,4 +1,5 @@
-//! How much room the tape has. Nothing else deletes its blocks.
+//! How much room the tape has, and how long it keeps a block in any case. Nothing else deletes its blocks.
+//! `journal/the-tapes-floor.md` has the reasons.
 
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
@@ -8,10 +9,13 @@ use evencast_durable::remove;
 use evencast_types::Instant;
 
 use super::Archive;
+use super::contents::{Contents, Kept};
 use super::file::Name;
 
 /// It notes the tape's share of the disk, since a start may find the disk full.
 const SHARE: &str = "share";
+/// A block is **young** for so long after this node has stored it, and no young block is retired. The log's floor is the same.
+pub(super) const LEAST_AGE: Duration = evencast_batch::ID_MEMORY;
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 const LEAST_ALLOWED_BYTES: u64 = 1 << 20;
 const LARGEST_SEGMENT_BYTES: u64 = 16 << 20;
@@ -23,10 +27,41 @@ impl Archive {
 
     /// Call it often.
     pub fn watch_disk(&mut self, now: Instant) {
+        self.now = now;
         if now >= self.looked_at + LOOK_EVERY {
             self.looked_at = now;
             self.widen_share(self.half_of_room());
+            // The next segment tries again, and reports a failure.
+            let _ = self.retire(self.allowed_bytes());
         }
+    }
+
+    fn is_young(&self, kept: &Kept) -> bool {
+        !kept.is_bare && self.now < kept.stored_at + self.least_age
+    }
+
+    /// Young blocks may outgrow the retention, as far as the tape's half of the disk goes.
+    fn most_bytes(&self) -> u64 {
+        self.allowed_bytes().max(self.half_of_room())
+    }
+
+    /// Fails if another segment would fit only in place of young blocks. The tape then waits, and so do its clerks.
+    pub fn make_room(&mut self) -> io::Result<()> {
+        let is_held_back = self.retire(self.allowed_bytes() / 8 * 7)?;
+        let needed = self.reader.lock().bytes + self.segment_bytes();
+        if is_held_back && needed > self.most_bytes() {
+            let why = format!(
+                "the tape's half of it is full, and keeps each block for {} s, so the tape waits; a larger disk would prevent that",
+                self.least_age.as_secs()
+            );
+            return Err(io::Error::new(io::ErrorKind::StorageFull, why));
+        }
+        Ok(())
+    }
+
+    /// Blocks that are fetched late are young too, and must leave room for new ones.
+    pub(crate) fn has_room_for_patches(&self) -> bool {
+        self.young_bytes <= self.allowed_bytes() / 2 || self.young_bytes <= self.most_bytes() / 2
     }
 
     /// With no note of its share, it has room for all that it holds.
@@ -66,8 +101,9 @@ impl Archive {
         self.reader.disk.space(&self.reader.dir).unwrap_or((u64::MAX, u64::MAX))
     }
 
+    /// A tape that must outgrow its retention takes larger segments, and not more of them.
     pub(crate) fn segment_bytes(&self) -> u64 {
-        (self.allowed_bytes() / 8).min(LARGEST_SEGMENT_BYTES)
+        (self.allowed_bytes().max(self.young_bytes) / 8).min(LARGEST_SEGMENT_BYTES)
     }
 
     /// Whether blocks from before its first would stay, as after its disk or its limit has grown.
@@ -81,30 +117,22 @@ impl Archive {
         !contents.is_for_good && number < contents.numbers().start
     }
 
-    pub(super) fn retire(&mut self, most_bytes: u64) -> io::Result<()> {
+    /// True if it is still larger, and only because its oldest blocks are young.
+    pub(super) fn retire(&mut self, most_bytes: u64) -> io::Result<bool> {
         loop {
-            let kept = self.reader.lock().bytes;
-            if kept <= most_bytes || !self.retire_oldest()? {
-                return Ok(());
+            let contents = self.reader.lock();
+            self.young_bytes =
+                contents.files.values().filter(|it| self.is_young(it)).map(|it| it.bytes).sum();
+            let Some(names) = oldest_files(&contents).filter(|_| contents.bytes > most_bytes) else {
+                return Ok(false);
+            };
+            if names.iter().any(|name| self.is_young(&contents.files[name])) {
+                return Ok(true);
             }
+            self.crowded_bytes = contents.bytes.min(self.allowed_bytes());
+            drop(contents);
+            self.remove(&names)?;
         }
-    }
-
-    /// The patches within the oldest file go with it. False if only the last segment is left.
-    fn retire_oldest(&mut self) -> io::Result<bool> {
-        let contents = self.reader.lock();
-        let last = contents.last.as_ref().map_or(0, |it| it.name.first);
-        let mut old = contents
-            .files
-            .iter()
-            .take_while(|(name, kept)| name.first < last && kept.held.end() <= contents.next());
-        let Some((&oldest, kept)) = old.next() else { return Ok(false) };
-        let within =
-            old.filter(|(name, it)| name.first < kept.held.end() && it.held.end() <= kept.held.end());
-        let names: Vec<_> = [oldest].into_iter().chain(within.map(|it| *it.0)).collect();
-        self.crowded_bytes = contents.bytes;
-        drop(contents);
-        self.remove(&names).map(|()| true)
     }
 
     fn remove(&mut self, names: &[Name]) -> io::Result<()> {
@@ -118,4 +146,16 @@ impl Archive {
         drop(contents);
         names.iter().try_for_each(|&name| remove(&self.reader.path(name)))
     }
+}
+
+/// The oldest file, and the patches within it. None if only the last segment is left.
+fn oldest_files(contents: &Contents) -> Option<Vec<Name>> {
+    let last = contents.last.as_ref().map_or(0, |it| it.name.first);
+    let mut old = contents
+        .files
+        .iter()
+        .take_while(|(name, kept)| name.first < last && kept.held.end() <= contents.next());
+    let (&oldest, kept) = old.next()?;
+    let within = old.filter(|(name, it)| name.first < kept.held.end() && it.held.end() <= kept.held.end());
+    Some([oldest].into_iter().chain(within.map(|it| *it.0)).collect())
 }

@@ -158,6 +158,10 @@ impl<S: Suite> Replica<S> {
     }
 
     fn keep(&mut self, now: Instant, entry: &Entry) -> io::Result<()> {
+        self.archive.watch_disk(now);
+        if self.archive.wants_segment() {
+            self.archive.make_room()?;
+        }
         // A joiner believes only a checkpoint of recent clerks, so the last segment always begins with one.
         if self.archive.wants_segment() || self.base_committee != self.ledger.tip().committee {
             self.begin_segment()?;

@@ -71,7 +71,7 @@ impl<S: Suite> Replica<S> {
         let mut reopened =
             Self::resume(now, self.me, reader, self.archive.retention_bytes(), roster, self.seed)?;
         reopened.set_peers(self.follower.take_peers());
-        *self = Self { has_cut_back: true, ..reopened };
+        *self = Self { has_cut_back: true, ..reopened.hasty(self.archive.least_age) };
         Ok(())
     }
 

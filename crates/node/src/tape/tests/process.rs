@@ -25,6 +25,9 @@ use crate::tape::keeper::Keeper;
 use crate::tape::machine::{Clerk, Machine};
 use crate::tape::{Input, MOST_FINALS, Setup, SharedWithTape, Voice};
 
+/// Short enough that a tape wraps within a round.
+const LEAST_AGE: Duration = Duration::from_secs(10);
+
 #[derive(Clone, Default)]
 struct Mailbox(Arc<Mutex<(Vec<ToClerk>, Status)>>);
 
@@ -109,7 +112,8 @@ impl Process {
         let (log, mut rng) = (Log::open(options, |_| ()).unwrap(), ChaCha8Rng::seed_from_u64(seed));
         let reader = Reader::on(Arc::new(disk.clone()), &dir.join("tape"), now.mono);
         let replica =
-            Replica::open(now.mono, me, reader.clone(), retention_bytes, roster.clone(), rng.random())?;
+            Replica::open(now.mono, me, reader.clone(), retention_bytes, roster.clone(), rng.random())?
+                .hasty(LEAST_AGE);
         let ((inputs, inbox), (core, finals)) = (mpsc::channel(), mpsc::sync_channel(MOST_FINALS));
         let (desk, clerk_dir) = (Arc::new(SharedWithTape::new(inputs, Box::new(|| ()))), dir.join("clerk"));
         let clock_error_ns = Arc::default();
