@@ -5,8 +5,8 @@
 //! keeps is then never made worse. Nor does the host's raw clock prove anything, since its rate may be wrong.
 //!
 //! The time never falls. So a clerk whose clock goes back adds a *lead* to it, and the time that it tells goes on
-//! unbroken. While most clerks have a lead they let it fade, until their clocks have caught up. See
-//! `journal/one-time.md`.
+//! unbroken. So does a member that becomes a clerk while its clock is behind. While most clerks have a lead they let it
+//! fade, until their clocks have caught up. See `journal/one-time.md`.
 
 mod rounds;
 mod setting;
@@ -244,7 +244,15 @@ impl VenueTime {
             None => std::cmp::min_by_key(last.offset_ns, unbroken_ns, |ns| ns.unsigned_abs()),
         };
         let offset_ns = if leads { offset_ns.max(behind_ns) } else { offset_ns };
-        self.lead_ns = if leads { offset_ns.max(0) } else { 0 };
+        self.lead_ns = match (leads, clerks.contains(&me)) {
+            (true, _) => offset_ns,
+            // It has lost the lead that most clerks have, as in a reboot.
+            (false, true) if offset_ns >= self.venue_lead_ns => self.venue_lead_ns,
+            // If it takes office, it goes on telling the time that it has gone by.
+            (false, false) if self.is_known => offset_ns,
+            (false, _) => 0,
+        }
+        .max(0);
         let backed_ns = if is_alone { Some(offset_ns) } else { self.backed_ns(host, clerks, offset_ns) };
         *self.setting.insert(ClockSetting { read: host, offset_ns, backed_ns })
     }

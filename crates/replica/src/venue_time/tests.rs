@@ -86,6 +86,8 @@ const HOUR_MS: i64 = 3_600_000;
 struct Venue {
     ms: i64,
     clerks: Vec<NodeId>,
+    /// They are asked too, but are not in office yet.
+    named: Vec<NodeId>,
     /// Each one's time, and how far its host's clock is ahead, in ms.
     nodes: Vec<(VenueTime, i64)>,
     tape_end: WallTime,
@@ -108,7 +110,17 @@ impl Venue {
         let raw = vec![(0, 0); clerks + 1];
         let nodes = (0..=clerks).map(|_| (VenueTime::default(), error_ms)).collect();
         let (out_ms, clerks) = (vec![40; clerks], (0..clerks as u16).map(NodeId).collect());
-        Self { ms: 1000, clerks, nodes, tape_end: WallTime::ZERO, out_ms, raw, parts: 1, member_asks: 0 }
+        Self {
+            ms: 1000,
+            clerks,
+            named: Vec::new(),
+            nodes,
+            tape_end: WallTime::ZERO,
+            out_ms,
+            raw,
+            parts: 1,
+            member_asks: 0,
+        }
     }
 
     fn host(&self, node: usize, later_ms: i64) -> Now {
@@ -129,7 +141,8 @@ impl Venue {
             for node in 0..self.nodes.len() {
                 let (host, me) = (self.host(node, 0), NodeId(node as u16));
                 self.nodes[node].0.review(host, me, &self.clerks, self.tape_end);
-                for clerk in self.nodes[node].0.poll_asks(host.mono, me, &self.clerks, self.parts) {
+                let asked = [&self.clerks[..], &self.named].concat();
+                for clerk in self.nodes[node].0.poll_asks(host.mono, me, &asked, self.parts) {
                     self.member_asks += usize::from(node == self.clerks.len());
                     let out_ms = self.out_ms[clerk.index()];
                     let (there, back) = (self.host(clerk.index(), out_ms), self.time(node, out_ms + 2));
@@ -214,6 +227,41 @@ fn the_time_goes_on_when_fast_clocks_are_set_right_one_by_one_and_then_fades_bac
         venue.run(2_000_000);
         assert!(venue.nodes.iter().all(|it| it.0.setting.unwrap().offset_ns == 0 && it.0.lead_ns == 0));
     }
+}
+
+/// 181.10. The old clerks' clocks have been set right, or are still fast.
+#[test]
+fn the_time_goes_on_when_other_clerks_take_office() {
+    for (ahead_ms, old_error_ms) in [(900, 0), (300, 0), (900, 900)] {
+        let mut venue = Venue::unstarted(8, ahead_ms);
+        let next = venue.clerks.split_off(4);
+        venue.out_ms.fill(2);
+        venue.run(3000);
+        (0..9).for_each(|node| venue.nodes[node].1 = if node < 4 { old_error_ms } else { 0 });
+        venue.run(8000);
+        venue.named = next;
+        venue.run(1000);
+        venue.clerks = std::mem::take(&mut venue.named);
+        for _ in 0..200 {
+            venue.run(TURN_MS);
+            for node in 0..9 {
+                let ahead_ns = venue.time(node, 0).wall.nanos_after(venue.host(8, 0).wall);
+                assert!((ahead_ms - 25..ahead_ms + 5).contains(&(ahead_ns / MS)), "{ahead_ns} ns at {node}");
+            }
+        }
+    }
+}
+
+#[test]
+fn it_goes_on_when_the_clerks_lose_their_leads_one_by_one() {
+    let mut venue = Venue::new(4, 900);
+    venue.set_all(0);
+    for node in 0..4 {
+        venue.run(8000);
+        venue.nodes[node].0 = VenueTime::default();
+    }
+    venue.run(8000);
+    assert!((850..900).contains(&venue.ahead_ms()), "{}", venue.ahead_ms());
 }
 
 #[test]
