@@ -24,6 +24,8 @@ const PIECES_PER_S: u32 = 10_000;
 const SCAN_EVERY: Duration = Duration::from_millis(100);
 /// Longer than a transfer of it takes.
 const PRESENT_FOR: Duration = Duration::from_secs(2);
+/// Reading and checking so much of a record costs a peer as much as a piece.
+const BYTES_PER_PRICE: u32 = 16 << 10;
 const BURST: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
@@ -105,16 +107,17 @@ impl Feeder {
             }
             self.scanned_at = now;
         }
-        let (before, next) = (out.len(), tape.offered_end());
+        let (before, next, mut checked_bytes) = (out.len(), tape.offered_end(), 0);
         let is_sound = if (ask.form, ask.number) == (Form::Start, PRESENT) {
             if tape.serves_checkpoint(Audience::Peers, ledger.blocks()) {
                 out.extend(self.present.pieces(now, ledger, ask.offset).map(|note| (from, note)));
             }
             true
         } else {
-            answer(tape, from, &ask, out).is_some()
+            answer(tape, from, &ask, &mut checked_bytes, out).is_some()
         };
-        *paid_at = now.max(*paid_at) + price * (1 + out.len() - before) as u32;
+        *paid_at =
+            now.max(*paid_at) + price * ((1 + out.len() - before) as u32 + checked_bytes / BYTES_PER_PRICE);
         if !is_sound {
             return;
         }
@@ -141,8 +144,8 @@ impl Feeder {
     }
 }
 
-/// None if nothing more is to be said.
-fn answer(tape: &Reader, to: NodeId, ask: &Ask, out: &mut Outbox) -> Option<()> {
+/// None if nothing more is to be said. It adds up the records that it has had to read in full.
+fn answer(tape: &Reader, to: NodeId, ask: &Ask, checked_bytes: &mut u32, out: &mut Outbox) -> Option<()> {
     let (mut number, mut offset, full) = (ask.number, ask.offset, out.len() + WINDOW_PIECES);
     if ask.form == Form::Start && tape.is_awaited(number) {
         return Some(());
@@ -166,11 +169,11 @@ fn answer(tape: &Reader, to: NodeId, ask: &Ask, out: &mut Outbox) -> Option<()> 
                 }
             };
         // A roll call asks what would move a ledger. Only an entry that has no brief can be cut short.
-        if offset == u32::MAX
-            && ask.form == Form::Whole
-            && found.place.bare_bytes == 0
-            && tape.whole_entry(number).is_none()
-        {
+        let may_be_short = offset == u32::MAX && ask.form == Form::Whole && found.place.bare_bytes == 0;
+        if may_be_short {
+            *checked_bytes = checked_bytes.saturating_add(found.place.whole_bytes);
+        }
+        if may_be_short && tape.whole_entry(number).is_none() {
             out.push((to, Note::TooOld { first: found.place.numbers.end }.encode().into()));
             return None;
         }
@@ -178,6 +181,9 @@ fn answer(tape: &Reader, to: NodeId, ask: &Ask, out: &mut Outbox) -> Option<()> 
         let has_brief = found.place.numbers.start == number && found.place.bare_bytes > 0;
         let form = if ask.form == Form::Bare && !has_brief { Form::Whole } else { ask.form };
         let total = if form == Form::Bare { found.place.bare_bytes } else { found.place.whole_bytes };
+        if offset == 0 && form == Form::Whole {
+            *checked_bytes = checked_bytes.saturating_add(total);
+        }
         let room = ((full - out.len()) * PIECE_BYTES) as u32;
         let bytes = tape.part(&found, offset.min(total)..total.min(offset.saturating_add(room))).ok()?;
         out.extend(pieces(found.place.numbers.clone(), form, total, offset, &bytes).map(|note| (to, note)));

@@ -5,9 +5,12 @@
 //! a false feed can do is to be slow, and then it loses its place.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use evencast_batch::Suite;
+use evencast_tape::Rejection;
 use evencast_types::{Instant, NodeId};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
@@ -17,6 +20,7 @@ use crate::Outbox;
 use crate::feeder::LEASE;
 use crate::note::Form;
 use crate::transfer::{Piece, Transfer};
+use crate::vetting::{Signers, VettedBrief};
 
 const TRY_EVERY: Duration = Duration::from_secs(2);
 const TRY_SOONEST: Duration = Duration::from_millis(100);
@@ -127,9 +131,23 @@ impl Follower {
     }
 
     /// The brief that begins at block `first`, if that peer has given it.
-    pub fn brief(&self, peer: NodeId, first: u64) -> Option<Bytes> {
-        let transfer = self.feed.iter().chain(&self.tried).find(|it| it.peer == peer)?;
-        transfer.ready(first).filter(|it| it.0 == Form::Bare).map(|it| it.1)
+    pub fn brief<S: Suite>(
+        &mut self,
+        peer: NodeId,
+        first: u64,
+        signers: Signers<'_>,
+    ) -> Result<Option<Arc<VettedBrief>>, Rejection> {
+        self.transfer(peer).map_or(Ok(None), |it| it.brief::<S>(first, signers))
+    }
+
+    /// Checks the long entries that are on their way. Returns a peer whose entry has failed.
+    pub fn prove<S: Suite>(&mut self, signers: Signers<'_>) -> Option<(NodeId, Rejection)> {
+        let mut transfers = self.feed.iter_mut().chain(&mut self.tried);
+        transfers.find_map(|it| Some((it.peer, it.prove::<S>(self.wanted, signers).err()?)))
+    }
+
+    pub fn has_asked(&mut self, peer: NodeId) -> bool {
+        self.transfer(peer).is_some()
     }
 
     /// The tape now ends before `wanted`, thanks to `source`, or else to this node's own clerk. The next entry is due

@@ -3,15 +3,20 @@
 
 use std::collections::BTreeMap;
 
-use evencast_tape::Ledger;
+use evencast_batch::Suite;
+use evencast_tape::{Ledger, Rejection};
 use evencast_types::{NodeId, Sequence};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use crate::Stream;
 use crate::follower::Follower;
-use crate::{Entry, Stream};
+use crate::vetting::Signers;
 
 /// A stream that lacks more at one look is far behind, and is told nothing further.
 const MOST_LACKED: usize = 1024;
+/// After so many places, later briefs wait for the next turn. Checking a certificate counts as the second number.
+const PLACES_PER_LOOK: usize = 4096;
+const PLACES_PER_CERTIFICATE: usize = 256;
 
 /// A batch that the stream should fetch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,17 +40,24 @@ pub(crate) struct Scouting {
 }
 
 impl Scouting {
-    /// Looks through the briefs of `peer` that follow `ledger`, each once.
-    pub fn look(&mut self, peer: NodeId, follower: &Follower, ledger: &Ledger, stream: &impl Stream) {
+    /// Looks through the briefs of `peer` that follow `ledger`, each once. It fails at one whose certificate is false.
+    pub fn look<S: Suite>(
+        &mut self,
+        peer: NodeId,
+        follower: &mut Follower,
+        (ledger, signers): (&Ledger, Signers<'_>),
+        stream: &impl Stream,
+    ) -> Result<(), Rejection> {
         if self.next <= ledger.blocks() || self.peer != peer {
             (self.peer, self.next) = (peer, ledger.blocks());
             self.ends.clear();
         }
         self.sought.retain(|&first, _| (ledger.blocks()..self.next).contains(&first));
+        let mut looked = 0;
         while self.lacked.len() < MOST_LACKED
-            && let Some((brief, empty)) = follower.brief(peer, self.next).and_then(Entry::decode_brief)
-            && brief.first() == self.next
-            && brief.certificate().tip().blocks > self.next
+            && looked < PLACES_PER_LOOK
+            && let Some((brief, empty)) =
+                follower.brief::<S>(peer, self.next, signers)?.and_then(|it| it.decode())
         {
             let places = brief.walk(&mut self.ends, ledger.cut());
             let given =
@@ -60,7 +72,9 @@ impl Scouting {
                 self.sought.insert(self.next, lacked.collect());
             }
             self.next = brief.certificate().tip().blocks;
+            looked += places.len() + PLACES_PER_CERTIFICATE;
         }
+        Ok(())
     }
 
     pub fn has_sought(&self, first: u64) -> bool {

@@ -3,12 +3,14 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use evencast_types::{Instant, NodeId};
+use evencast_batch::Suite;
+use evencast_types::{Instant, NodeId, Roster};
 
 use crate::Outbox;
 use crate::follower::Peer;
 use crate::note::Form;
 use crate::transfer::{Piece, Transfer};
+use crate::vetting::Signers;
 
 /// Beyond two round trips, how long a peer may bring nothing.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -64,7 +66,7 @@ impl Source {
     }
 
     /// Asks for that block if it is time to.
-    pub fn poll(&mut self, now: Instant, wanted: u64, out: &mut Outbox) -> Polled {
+    pub fn poll<S: Suite>(&mut self, now: Instant, wanted: u64, roster: &Roster, out: &mut Outbox) -> Polled {
         let transfer = &mut self.transfer;
         if wanted != self.wanted {
             if !(self.wanted..=transfer.frontier(self.wanted)).contains(&wanted) {
@@ -75,7 +77,9 @@ impl Source {
         if transfer.has_progress {
             (self.useful_at, self.has_answered) = (now, false);
         }
-        if let Some((_, bytes)) = transfer.ready(wanted) {
+        if transfer.prove::<S>(wanted, Signers { roster, least_committee: 0 }).is_err() {
+            return Polled::Silence;
+        } else if let Some((_, bytes)) = transfer.ready(wanted) {
             return Polled::Entry(bytes);
         } else if self.lacks_before.is_some() {
             return Polled::Lack(self.lacks_before.take());

@@ -2,18 +2,24 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use evencast_batch::Suite;
+use evencast_tape::Rejection;
 use evencast_types::{Instant, NodeId};
 
 use crate::Outbox;
 use crate::note::{Form, MOST_WINDOWS, Note, PIECE_BYTES, WINDOW_BYTES, WINDOW_PIECES};
+use crate::vetting::{MOST_UNPROVEN_BYTES, Proving, Signers, VettedBrief};
 
 /// All that one peer can make this node hold, but for the one entry that it needs next.
 const MOST_BYTES_AHEAD: usize = 8 << 20;
 const MOST_ENTRIES_AHEAD: usize = 256;
 const LARGEST_ENTRY_BYTES: u32 = 512 << 20;
+/// Answers may come late, so what was asked for adds up, as far as this.
+const MOST_PIECES_OWED: usize = 2 * MOST_WINDOWS as usize * WINDOW_PIECES;
 /// Windows that came together would crowd the timed copies in the socket.
 const WINDOW_EVERY: Duration = Duration::from_millis(5);
 
@@ -25,6 +31,8 @@ struct Part {
     /// Pieces that came before the ones that they follow.
     early: BTreeMap<u32, Vec<u8>>,
     whole: Option<Bytes>,
+    proving: Proving,
+    brief: Option<Arc<VettedBrief>>,
 }
 
 #[derive(Clone)]
@@ -49,6 +57,8 @@ pub(crate) struct Transfer {
     /// Of this round trip's windows.
     unasked: u32,
     unanswered: u32,
+    /// How many pieces it has been asked for, and has not sent.
+    owed: usize,
     /// By first block.
     parts: BTreeMap<u64, Part>,
     held_bytes: usize,
@@ -67,6 +77,7 @@ impl Transfer {
             asked_for,
             unasked,
             unanswered,
+            owed: 0,
             parts,
             held_bytes,
         }
@@ -74,11 +85,18 @@ impl Transfer {
 
     /// `wanted` is the next block that this node needs.
     pub fn handle_piece(&mut self, wanted: u64, Piece { numbers, form, total, offset, bytes }: Piece<'_>) {
-        let is_needed = numbers.start <= wanted
+        // A feed sends the first window of each new brief unasked.
+        let is_fed = form == Form::Bare && offset < WINDOW_BYTES;
+        if !(is_fed || self.owed > 0) || bytes.len() > PIECE_BYTES {
+            return;
+        }
+        let is_needed = form != Form::Start
+            && numbers.start <= wanted
             && self.parts.range(..=wanted).next().is_none_or(|it| *it.0 == numbers.start);
         let is_stale = numbers.end <= wanted && form != Form::Start;
         let has_room = self.parts.len() < MOST_ENTRIES_AHEAD && self.held_bytes < MOST_BYTES_AHEAD;
-        if is_stale || total > LARGEST_ENTRY_BYTES || !(is_needed || has_room) {
+        let most_bytes = if form == Form::Whole { LARGEST_ENTRY_BYTES } else { MOST_UNPROVEN_BYTES as u32 };
+        if is_stale || total > most_bytes || !(is_needed || has_room) {
             return;
         }
         self.claimed = self.claimed.max(numbers.end);
@@ -89,6 +107,8 @@ impl Transfer {
             bytes: Vec::new(),
             early: BTreeMap::new(),
             whole: None,
+            proving: Proving::default(),
+            brief: None,
         };
         let part = self.parts.entry(numbers.start).or_insert_with(blank);
         if form > part.form {
@@ -99,9 +119,11 @@ impl Transfer {
             || part.whole.is_some()
             || !window.contains(&(offset as usize))
             || part.early.len() >= WINDOW_PIECES
+            || offset as usize > part.proving.bytes + MOST_UNPROVEN_BYTES
         {
             return;
         }
+        self.owed -= usize::from(!is_fed);
         self.held_bytes += bytes.len();
         part.early.insert(offset, bytes.to_vec());
         while let Some(bytes) = part.early.remove(&(part.bytes.len() as u32)) {
@@ -117,6 +139,32 @@ impl Transfer {
     pub fn ready(&self, wanted: u64) -> Option<(Form, Bytes)> {
         let (_, part) = self.part_with(wanted)?;
         Some((part.form, part.whole.clone()?))
+    }
+
+    /// Call it often. An entry with block `wanted` that is too long to take on trust goes on only as far as this has checked.
+    pub fn prove<S: Suite>(&mut self, wanted: u64, signers: Signers<'_>) -> Result<(), Rejection> {
+        let first = self.part_with(wanted).map(|it| it.0);
+        match first.and_then(|it| self.parts.get_mut(&it)) {
+            Some(part) if part.whole.is_none() && part.total as usize > MOST_UNPROVEN_BYTES => {
+                part.proving.advance::<S>(&part.bytes, wanted, signers)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// The brief that begins at block `first`, if all of it has come. Its certificate is checked once.
+    pub fn brief<S: Suite>(
+        &mut self,
+        first: u64,
+        signers: Signers<'_>,
+    ) -> Result<Option<Arc<VettedBrief>>, Rejection> {
+        let Some(part) = self.parts.get_mut(&first).filter(|it| it.form == Form::Bare) else {
+            return Ok(None);
+        };
+        if let Some(bytes) = part.whole.clone().filter(|_| part.brief.is_none()) {
+            part.brief = Some(Arc::new(VettedBrief::of::<S>(bytes, first, signers)?));
+        }
+        Ok(part.brief.clone())
     }
 
     pub fn checkpoint(&self) -> Option<Bytes> {
@@ -183,8 +231,13 @@ impl Transfer {
         if self.unasked > 0 && now >= self.asked_at + WINDOW_EVERY {
             let (number, offset) = (self.asked_for.0, self.asked_for.1 + WINDOW_BYTES);
             (self.asked_at, self.asked_for, self.unasked) = (now, (number, offset), self.unasked - 1);
-            out.push((self.peer, Note::Ask { number, offset, form: Form::Whole, follow }.encode().into()));
+            self.send(Note::Ask { number, offset, form: Form::Whole, follow }, out);
         }
+    }
+
+    fn send(&mut self, ask: Note<'_>, out: &mut Outbox) {
+        self.owed = MOST_PIECES_OWED.min(self.owed + WINDOW_PIECES);
+        out.push((self.peer, ask.encode().into()));
     }
 
     /// One answer has ended. True if it was the last that is expected, and they have brought something.
@@ -210,7 +263,7 @@ impl Transfer {
         (self.asked_at, self.asked_for, self.has_progress) = (now, (number, offset), false);
         (self.unasked, self.unanswered) = (0, 1);
         if !is_full {
-            out.push((self.peer, Note::Ask { number, offset, form, follow }.encode().into()));
+            self.send(Note::Ask { number, offset, form, follow }, out);
         }
     }
 }

@@ -1,25 +1,27 @@
 //! How a replica takes the next entry, from its clerk, its own disk or a peer.
 
+use std::cell::LazyCell;
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use evencast_batch::Suite;
 use evencast_batch::batch::Batch;
-use evencast_tape::{Certified, Evidence};
+use evencast_tape::{Certified, Evidence, Rejection, Signed};
 use evencast_types::{Instant, NodeId};
 
 use super::{Replica, Stream, Trouble};
 use crate::Entry;
 use crate::note::Form;
+use crate::vetting::{Signers, VettedBrief};
 
 /// How long the stream has to bring a final batch, before the tape fetches it too.
 const STREAM_PATIENCE: Duration = Duration::from_millis(100);
 /// The same, once it has been told whom to ask. It covers a round trip around the world.
 const FETCH_PATIENCE: Duration = Duration::from_millis(500);
 const LOOK_AGAIN: Duration = Duration::from_millis(10);
-
-struct Malformed;
+const MOST_UNREAD: usize = 8;
 
 impl<S: Suite> Replica<S> {
     /// What this node's own clerk has seen become final. If blocks before it are lacking, peers bring them all.
@@ -65,40 +67,43 @@ impl<S: Suite> Replica<S> {
         {
             return true;
         }
-        if let Some((bytes, peer, _)) = self.kept_brief.take_if(|it| now >= it.2) {
-            if let Ok(Some(entry)) = self.read_entry(Form::Bare, bytes.clone(), stream) {
+        if let Some((brief, peer, _)) = self.kept_brief.take_if(|it| now >= it.2) {
+            if let Some(entry) = self.expand(&brief, stream) {
                 self.follower.want_briefs();
-                return self.append(now, entry, Some(peer));
+                return self.append(now, entry, Some((peer, &brief.signed)));
             }
-            self.kept_brief = Some((bytes, peer, now + STREAM_PATIENCE));
+            self.kept_brief = Some((brief, peer, now + STREAM_PATIENCE));
+        }
+        let (roster, first, is_due) =
+            (Arc::clone(&self.roster), self.ledger.blocks(), now >= self.read_again_at);
+        let signers = Signers { roster: &roster, least_committee: self.ledger.tip().term().1 };
+        if let Some((peer, why)) = self.follower.prove::<S>(signers) {
+            self.refuse(now, Some(peer), why);
         }
         let mut unread = None;
         for (peer, form, bytes) in self.follower.ready() {
-            let is_awaited = form == Form::Bare && self.scouting.awaits(peer, self.ledger.blocks(), stream);
-            match if is_awaited { Ok(None) } else { self.read_entry(form, bytes.clone(), stream) } {
-                Ok(Some(entry)) if entry.is_cut_short() => {
-                    self.handle_too_old(now, peer, entry.certified.tip().blocks)
-                }
-                Ok(Some(entry)) => {
-                    let mut places =
-                        entry.certified.blocks.iter().flat_map(|block| &block.entries).peekable();
-                    if form == Form::Whole && places.peek().is_some() {
-                        if places.all(|it| stream.batch_ending(it.publisher, it.end).is_some()) {
-                            self.follower.want_briefs();
-                        } else {
-                            self.foresight.is_needed = true;
-                        }
-                    }
-                    return self.append(now, entry, Some(peer));
-                }
-                Ok(None) => unread = unread.or(Some((bytes, peer, now + STREAM_PATIENCE))),
-                Err(Malformed) => self.follower.shun(now, peer),
+            let has_grown = match form {
+                Form::Whole => self.take_whole(now, peer, bytes, signers, stream),
+                _ => self.follower.brief::<S>(peer, first, signers).map(|brief| {
+                    let Some(brief) = brief else { return false };
+                    unread.get_or_insert_with(|| (Arc::clone(&brief), peer, now + STREAM_PATIENCE));
+                    self.take_brief(now, peer, brief, stream)
+                }),
+            };
+            match has_grown {
+                Ok(true) => return true,
+                Ok(false) if now < self.rest_until => return false,
+                Ok(false) => {}
+                Err(why) => self.refuse(now, Some(peer), why),
             }
         }
         let since = *self.lacking_since.get_or_insert(now);
         // A joiner lacks whole entries, and a stream that is behind may have the batches in its queue.
-        if let Some((_, peer, _)) = unread.as_ref().filter(|_| self.is_caught_up && stream.has_room()) {
-            self.scouting.look(*peer, &self.follower, &self.ledger, stream);
+        if let Some(&(_, peer, _)) = unread.as_ref().filter(|_| self.is_caught_up && stream.has_room())
+            && self.scouting.look::<S>(peer, &mut self.follower, (&self.ledger, signers), stream)
+                == Err(Rejection::Uncertified)
+        {
+            self.follower.shun(now, peer);
         }
         let patience =
             if self.scouting.has_sought(self.ledger.blocks()) { FETCH_PATIENCE } else { STREAM_PATIENCE };
@@ -107,57 +112,119 @@ impl<S: Suite> Replica<S> {
         } else if now >= since + patience && stream.has_room() {
             (self.foresight.is_needed, self.kept_brief) = (true, unread);
             self.follower.want_batches(now, &mut self.out);
-        } else {
-            self.rest_until = now + LOOK_AGAIN.max((now - since) / 4).min(STREAM_PATIENCE);
+        } else if is_due {
+            self.read_again_at = now + LOOK_AGAIN.max((now - since) / 4).min(STREAM_PATIENCE);
         }
         false
     }
 
-    /// None if the stream lacks some of its batches.
-    fn read_entry(&self, form: Form, bytes: Bytes, stream: &impl Stream) -> Result<Option<Entry>, Malformed> {
-        if form == Form::Whole {
-            return Entry::decode(bytes).map(Some).ok_or(Malformed);
+    /// True if the tape has grown.
+    fn take_whole(
+        &mut self,
+        now: Instant,
+        peer: NodeId,
+        bytes: Bytes,
+        signers: Signers<'_>,
+        stream: &impl Stream,
+    ) -> Result<bool, Rejection> {
+        let (entry, signed) = Entry::decode_signed::<S>(bytes, signers.roster, signers.least_committee)?;
+        if entry.is_cut_short() {
+            self.handle_too_old(now, peer, signed.tip().blocks);
+            return Ok(false);
         }
-        let brief =
-            Entry::decode_brief(bytes).filter(|it| it.0.first() == self.ledger.blocks()).ok_or(Malformed)?;
-        stream.read_ahead(&brief.0.walk(&mut Default::default(), self.ledger.cut()));
-        Ok(Entry::from_brief(&brief, &self.ledger, |publisher, end| stream.batch_ending(publisher, end)))
+        let mut places = entry.certified.blocks.iter().flat_map(|block| &block.entries).peekable();
+        if places.peek().is_some() && signed.tip().blocks > self.ledger.blocks() {
+            if places.all(|it| stream.batch_ending(it.publisher, it.end).is_some()) {
+                self.follower.want_briefs();
+            } else {
+                self.foresight.is_needed = true;
+            }
+        }
+        Ok(self.append(now, entry, Some((peer, &signed))))
     }
 
-    fn append(&mut self, now: Instant, mut entry: Entry, source: Option<NodeId>) -> bool {
+    /// True if the tape has grown.
+    fn take_brief(
+        &mut self,
+        now: Instant,
+        peer: NodeId,
+        brief: Arc<VettedBrief>,
+        stream: &impl Stream,
+    ) -> bool {
+        let has_failed = self.unread.iter().any(|it| it.0 == peer);
+        if has_failed && now < self.read_again_at || self.scouting.awaits(peer, self.ledger.blocks(), stream)
+        {
+            return false;
+        }
+        let Some(entry) = self.expand(&brief, stream) else {
+            self.unread.drain(..usize::from(!has_failed && self.unread.len() == MOST_UNREAD));
+            self.unread.extend((!has_failed).then_some((peer, brief)));
+            return false;
+        };
+        self.unread.retain(|it| !Arc::ptr_eq(&it.1, &brief));
+        self.append(now, entry, Some((peer, &brief.signed)))
+    }
+
+    /// None if the stream lacks some of its batches or has other versions of them, or if it is false.
+    fn expand(&self, brief: &VettedBrief, stream: &impl Stream) -> Option<Entry> {
+        let brief = brief.decode()?;
+        stream.read_ahead(&brief.0.walk(&mut Default::default(), self.ledger.cut()));
+        Entry::from_brief(&brief, &self.ledger, |publisher, end| stream.batch_ending(publisher, end))
+    }
+
+    /// `given` is by a peer, with the certificate that has been checked.
+    fn append(&mut self, now: Instant, mut entry: Entry, given: Option<(NodeId, &Signed)>) -> bool {
         if self.given_up_from.is_some() {
             return false;
         }
-        let first = self.ledger.blocks();
-        let trouble = match self.ledger.admit::<S>(Evidence::Blocks(&entry.certified), &self.roster) {
-            Ok(()) => {
-                entry.start_at(first);
-                if let Err(error) = self.keep(now, &entry) {
-                    self.fail(now, &error);
-                    return false;
-                }
-                let blocks = self.ledger.replay(&entry.certified).expect("it was admitted");
-                (self.hold_us, self.is_fed_here) = (blocks.last().map(|it| it.hold_us), source.is_none());
-                self.handle_move(now, source, entry.next_due_within());
-                self.appended.push(entry);
-                return true;
-            }
-            Err(_) if entry.certified.tip().blocks <= first => None,
-            Err(why) => {
-                self.heed_rejection(why);
-                Trouble::of(why, first)
-            }
-        };
+        let (first, source) = (self.ledger.blocks(), given.map(|it| it.0));
+        let evidence =
+            given.map_or(Evidence::Blocks(&entry.certified), |it| Evidence::Signed(&entry.certified, it.1));
+        if let Err(why) = self.ledger.admit::<S>(evidence, &self.roster) {
+            self.refuse(
+                now,
+                source,
+                if entry.certified.tip().blocks <= first { Rejection::Stale } else { why },
+            );
+            return false;
+        }
+        entry.start_at(first);
+        let (bytes, bare_bytes) = entry.encode_after(&self.ledger);
+        if let Err(error) = self.keep(now, &entry, &bytes, bare_bytes) {
+            self.fail(now, &error);
+            return false;
+        }
+        let liars = self.liars(&bytes[..bare_bytes]);
+        let blocks = self.ledger.replay(&entry.certified).expect("it was admitted");
+        (self.hold_us, self.is_fed_here) = (blocks.last().map(|it| it.hold_us), source.is_none());
+        self.handle_move(now, source, entry.next_due_within());
+        for peer in liars {
+            self.follower.shun(now, peer);
+        }
+        self.appended.push(entry);
+        true
+    }
+
+    fn refuse(&mut self, now: Instant, source: Option<NodeId>, why: Rejection) {
+        self.heed_rejection(why);
         match source {
-            Some(peer) if trouble == Some(Trouble::RosterBehind) => self.follower.drop_source(peer),
+            Some(peer) if why == Rejection::RosterBehind => self.follower.drop_source(peer),
             Some(peer) => self.follower.shun(now, peer),
             None => {}
         }
-        self.trouble = trouble.or(self.trouble.take());
-        false
+        self.trouble = Trouble::of(why, self.ledger.blocks()).or(self.trouble.take());
     }
 
-    fn keep(&mut self, now: Instant, entry: &Entry) -> io::Result<()> {
+    /// The peers whose briefs the true one contradicts. Until then, a false brief looks like one whose batches are late.
+    fn liars(&self, bare: &[u8]) -> Vec<NodeId> {
+        let truth = LazyCell::new(|| Entry::decode_brief(Bytes::copy_from_slice(bare)));
+        let is_false = |brief: &VettedBrief| {
+            brief.decode().zip(truth.as_ref()).is_some_and(|(told, truth)| told.0.contradicts(&truth.0))
+        };
+        self.unread.iter().filter(|it| is_false(&it.1)).map(|it| it.0).collect()
+    }
+
+    fn keep(&mut self, now: Instant, entry: &Entry, bytes: &[u8], bare_bytes: usize) -> io::Result<()> {
         self.archive.watch_disk(now);
         if self.archive.wants_segment() {
             self.archive.make_room()?;
@@ -166,9 +233,8 @@ impl<S: Suite> Replica<S> {
         if self.archive.wants_segment() || self.base_committee != self.ledger.tip().committee {
             self.begin_segment()?;
         }
-        let (numbers, (bytes, bare_bytes)) =
-            (self.ledger.blocks()..entry.certified.tip().blocks, entry.encode_after(&self.ledger));
-        self.archive.append(numbers.clone(), bare_bytes, &bytes)?;
+        let numbers = self.ledger.blocks()..entry.certified.tip().blocks;
+        self.archive.append(numbers.clone(), bare_bytes, bytes)?;
         self.archive.reader().disown(self.disowned_from(entry.certified.tip()));
         if self.archive.reader().find_for_peer(numbers.start).is_ok() {
             self.feeder.handle_entry(now, numbers, &bytes[..bare_bytes], &mut self.out);

@@ -1,0 +1,31 @@
+# Checking a peer's entry before it is decoded
+
+**The problem.** Any member could hold a node's tape thread for 32 s with 6 MB (181.8), or make it allocate 33 bytes for each that it sent (181.9). The limits were on bytes, and the certificate, which comes last in every encoding, was checked last.
+
+| Option | Verdict |
+|---|---|
+| Send the certificate first, in a new note | Members of 0.5.0 do not send it, so a liar would pose as one. And a true certificate is public, so it says nothing of the bytes that follow. |
+| A limit on each list | Not enough alone. The limit that an honest block needs, times the blocks of an honest entry, is gigabytes. |
+| Shun a peer whose brief has all its batches and the wrong hash | A publisher that signs two versions of a batch could have every honest feed shunned. |
+| Skim the bytes, check, and then decode | Chosen. It needs no new wire. |
+
+## What is checked, and when
+
+**Skimming** (`crates/tape/src/skim.rs`) reads each item and drops it, and adds up what the lists would take. That finds the certificate with no allocation. A block's hash is that of its encoding, so the chain of hashes is checked on the raw bytes too.
+
+| From a peer | Before it is decoded | Limit |
+|---|---|---|
+| A whole entry | The certificate, of the present clerks or later ones, and each block's hash | 32 MiB that nothing bears out, and 128 MiB of blocks in memory |
+| An entry of over 32 MiB | The same as soon as its blocks have come, and then each batch's hash | 512 MiB |
+| A brief | The certificate, which must cover just its blocks | 8 MiB in memory, about 115,000 batches |
+| A checkpoint | The certificate, which must be of its tip | 48 MiB in memory |
+
+A brief cannot be checked in full until it has been expanded, and a liar can copy a true certificate that this node has yet to see. So its limit is a matter of cost. It is safe to set low, because a longer brief only makes the node ask for the whole entry. Such a liar gains a bounded amount of work until the true entry comes. That no longer waits for the false brief's retries, and shows the brief to be false.
+
+A transfer counts the pieces that it has asked for, and takes no others, but for the first window of a feed's brief. The result of the certificate's check goes with the entry, so signatures are still verified once.
+
+## What is left
+
+- An honest entry whose blocks alone take over 32 MiB, about 600,000 batches under one certificate, cannot be fetched. A full proposal has 16,384 rows.
+- Old blocks are checked against the clerks of their time. A former quorum, such as a founder who was the only clerk, can still sign a false entry of 512 MiB for a node that asks it for old blocks. It is dropped once it has come.
+- An archive decodes its sources' entries before it checks them. Its operator chooses those.
