@@ -15,7 +15,7 @@ We had planned to have the node mark `repeat` as it releases a [withheld copy](w
 
 The node sends its brief cursor now and then, and the client keeps that and the text of each later event. It sends all of it to the next node, which loads the cursor and admits those events, as `evencast subscribe --after` does with a file. So the client reads none of it, nothing is withheld, and the Rust cursor decides. A new bookmark is due when the events since the last are four times its size, so a busy stream grows by at most a quarter.
 
-A bookmark is a reader's input to code that used to see only a node's. A cursor can claim 2^60 open copies in 40 bytes, and some of its loops are over copies. So the node bounds those, the bookmark's size and the time to read it, and reads it in the pool.
+A bookmark is a reader's input to code that used to see only a node's. A cursor can claim 2^60 open copies in 40 bytes, and some of its loops are over copies. So the node bounded those, the bookmark's size and the time to read it, and read it in the pool. That was [not enough](bounded-cursors.md).
 
 The JavaScript subscriber passes the subscribers' cases of `test_every_client.py` and `test_plain_copies.py`. `test_bookmarks.py` kills or stops its node and the writer's in mid-flow, while it resumes from a saved bookmark every 150 orders.
 

@@ -10,6 +10,7 @@ import pytest
 from test_javascript import run_node
 from test_other_interfaces import hear, stream
 from venue import Venue
+from websockets.sync.client import connect
 
 from evencast import Publisher, Subscriber, Writer
 
@@ -153,3 +154,23 @@ def test_it_leaves_a_node_that_is_cut_off_for_one_that_is_not() -> None:
             assert "order" in told
         finally:
             program.kill()
+
+
+def test_large_bookmarks_that_wait_for_each_other_all_resume(venue: Venue) -> None:
+    with Subscriber(venue.unix(0)) as subscriber:
+        saved = subscriber.save()
+    recent = [{"first": 0, "second": 0, "orders": "A" * 80 * 80_000}]
+    memory = {str(it): {"jumps": [], "abandoned": "", "recent": recent} for it in range(100, 105)}
+    text = json.dumps(saved | {"memory": memory}) + "\n" + '{"type":"live"}\n' * 200_000
+    assert len(text) > 32 << 20
+
+    def resume(_: int) -> object:
+        with connect(f"ws://{venue.tcp(0)}/v1/stream", proxy=None, max_size=None) as socket:
+            for at in range(0, len(text), 500_000):
+                socket.send(json.dumps({"type": "bookmark", "text": text[at : at + 500_000]}))
+            socket.send(json.dumps({"type": "subscribe"}))
+            answer = hear(socket, "bookmark", "invalid")
+            return json.loads(answer["text"])["memory"]["104"]["recent"]
+
+    with ThreadPoolExecutor() as pool:
+        assert [it == recent for it in pool.map(resume, range(3))] == [True] * 3

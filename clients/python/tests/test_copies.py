@@ -1,8 +1,10 @@
 """A writer's order has copies at several nodes, and a program must end with it once if any of them stands."""
 
+import itertools
 import json
 import random
 import struct
+import sys
 import time
 
 import pytest
@@ -164,3 +166,45 @@ def test_a_subscriber_rests_and_then_gives_up_on_a_fit_node_that_keeps_another_v
             with pytest.raises(Rejected, match="diverged"):
                 next(losses)
         assert time.monotonic() - began >= 1
+
+
+def test_a_firm_past_its_budget_loses_only_its_own_holes_and_writers():
+    """The Rust library's tests tell the same story."""
+    cursor = Cursor({})
+
+    def is_repeat(publisher, firm, sequence, number, turn, second=0):
+        assert cursor.admit(it := copy(publisher, sequence, number, 7, turn, second, "buy", firm))
+        return it.repeat
+
+    for at in range(300):
+        is_repeat(2, 2, at, 9, 2 * at + 2)
+    for at in range(20_000):
+        is_repeat(1, 1, 2 * at, at % 8, 1_000_000 - 2 * at, at)
+        is_repeat(1, 1, 2 * at + 1, 10 + at // 10, 1, at)
+        cursor.confirm({1: 2 * at})
+    writers = cursor.save(brief=True)["writers"]["1"]
+    assert (len(writers), sum(len(it["turns"]) for it in writers)) == (517, 1026)
+    assert [is_repeat(3, 2, at, 9, at + 1) for at in range(600)] == [False, True] * 300
+    assert is_repeat(4, 1, 0, 2009, 1)
+
+
+def test_an_abandonment_in_many_parts_looks_at_each_order_a_few_times():
+    cursor, count, calls = Cursor({}), 2000, itertools.count()
+    cursor.admit(copy(2, 0, 9, 7, 1, 0, "buy", 1))
+    for at in range(count):
+        cursor.admit(copy(1, at, 9, 7, 1 + at % 2, 0, "buy", 1))
+    sys.setprofile(lambda *_: next(calls))
+    try:
+        parts = [it for it in cursor.copies.divide(Abandoned(1, 0, count)) if cursor.admit(it)]
+    finally:
+        sys.setprofile(None)
+    assert [type(it) for it in parts] == [Abandoned, Superseded] * (count // 2)
+    assert next(calls) < 300 * count
+
+
+@pytest.mark.parametrize("name", ["bookmark.txt", "command.json", "python.json", "python-brief.json"])
+def test_what_release_0_5_0_saved_opens_whole(name):
+    path = FIXTURES.parents[2] / "tests/fixtures/release-0.5.0/cursors" / name
+    saved = json.loads(path.read_text().splitlines()[0])
+    saved.pop("output", None)
+    assert Cursor(saved).save() == saved

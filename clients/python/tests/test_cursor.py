@@ -203,3 +203,12 @@ def test_a_writers_repeats_are_marked_though_stale_quotes_lie_between_them(buys:
             event.publisher, event.firm, event.writer = publisher, 1, Turn("m", 9, turn)
             shown += [data] if is_new(cursor, event) else []
     assert shown.count(b"buy") == buys
+
+
+def test_orders_that_a_filter_left_out_take_no_room_and_the_rest_last_100_busy_seconds() -> None:
+    cursor = Cursor({})
+    assert all(is_new(cursor, order(1000 * it, it, it // 10)) for it in range(2000))
+    cursor = reopened(cursor)
+    assert len(json.dumps(cursor.save())) < 100_000
+    cursor.admit(Abandoned(7, 0, 1_999_001))
+    assert [is_new(cursor, order(5_000_000 + id, id)) for id in (999, 1000, 1999)] == [True, False, False]

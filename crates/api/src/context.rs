@@ -62,6 +62,7 @@ pub struct Context {
     pub unanswered: usize,
     pub streams: Streams,
     pub rates: Rates,
+    pub budgets: crate::budget::Budgets,
     /// What this turn has left for TLS handshakes.
     pub handshake_time: Duration,
     pub subscribers_changed: bool,

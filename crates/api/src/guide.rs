@@ -4,20 +4,12 @@
 //! a **bookmark**: the last cursor that it was sent, and a line for each event that it has had since.
 
 use std::ops::Range;
-use std::time::{Duration, Instant};
 
-use evencast_client::{CloseReason, Cursor, Event, Health, Message, json};
+use evencast_client::{CloseReason, Cursor, Event, Health, Message, events_between_bookmarks};
 use evencast_types::NodeId;
 
-/// A new bookmark is due once the events since the last are so many times its size, and at least this large.
-const EVENTS_PER_BOOKMARK: usize = 4;
-const LEAST_EVENT_BYTES: usize = 64 << 10;
-/// The bytes of a client's bookmark.
-pub const MOST_BOOKMARK_BYTES: usize = 32 << 20;
-/// No real one takes nearly so long to read.
-const MOST_READING: Duration = Duration::from_secs(5);
-/// Some of a cursor's work is for each copy that it has open, and a client can claim any number.
-const MOST_OPEN_COPIES: u64 = 1 << 24;
+/// What a tick counts for, in bytes of events.
+const TICK_BYTES: usize = 256 << 10;
 
 /// Why the subscription cannot go on as it is.
 pub enum Stop {
@@ -35,30 +27,17 @@ pub struct Guide {
     /// Of the last bookmark, and of the events since.
     marked_bytes: usize,
     event_bytes: usize,
+    /// The memory that the cursor and its text took at the last bookmark.
+    pub heap_bytes: usize,
 }
 
 impl Guide {
     pub fn new(cursor: Cursor) -> Self {
-        Self { cursor, is_marked: false, marked_bytes: 0, event_bytes: usize::MAX }
+        Self { cursor, is_marked: false, marked_bytes: 0, event_bytes: usize::MAX, heap_bytes: 0 }
     }
 
     pub fn read(bookmark: &str) -> Result<Cursor, Stop> {
-        let damaged = |why: &dyn std::fmt::Display| Stop::Reject(format!("the bookmark is damaged: {why}"));
-        let (mut lines, began) = (bookmark.lines(), Instant::now());
-        let mut cursor = Cursor::load(lines.next().unwrap_or_default()).map_err(|it| damaged(&it))?;
-        if cursor.open_copies() > MOST_OPEN_COPIES {
-            return Err(damaged(&"it has too many unconfirmed orders"));
-        }
-        for line in lines {
-            if let Some(mut event) = json::decode_event(line.as_bytes()).map_err(|it| damaged(&it))? {
-                cursor.admit(&mut event);
-            }
-            if began.elapsed() > MOST_READING {
-                return Err(Stop::Close(CloseReason::SlowReader));
-            }
-        }
-        cursor.must_resubscribe();
-        Ok(cursor)
+        Cursor::from_bookmark(bookmark).map_err(|why| Stop::Reject(format!("the bookmark is damaged: {why}")))
     }
 
     /// Gives `send` what the subscriber's program is to be told of this.
@@ -119,18 +98,17 @@ impl Guide {
     /// Time counts as events do, so that a subscriber that is sent little still gets bookmarks.
     pub fn handle_tick(&mut self, health: Health) {
         self.cursor.admit(&mut Event::Health(health));
-        self.event_bytes = self.event_bytes.saturating_add(EVENTS_PER_BOOKMARK * LEAST_EVENT_BYTES);
+        self.event_bytes = self.event_bytes.saturating_add(TICK_BYTES);
     }
 
     /// Call it once so many more bytes have been sent.
     pub fn poll_bookmark(&mut self, sent_bytes: usize) -> Option<Message> {
         self.event_bytes = self.event_bytes.saturating_add(sent_bytes);
-        if self.is_marked || self.event_bytes < LEAST_EVENT_BYTES.max(EVENTS_PER_BOOKMARK * self.marked_bytes)
-        {
+        if self.is_marked || self.event_bytes < events_between_bookmarks(self.marked_bytes) {
             return None;
         }
-        self.cursor.forget_confirmed();
-        let text = self.cursor.save_brief();
+        let text = self.cursor.bookmark();
+        self.heap_bytes = self.cursor.heap_bytes() + text.len();
         (self.is_marked, self.marked_bytes, self.event_bytes) = (true, text.len(), 0);
         Some(Message::Bookmark { text })
     }

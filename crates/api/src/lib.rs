@@ -7,6 +7,7 @@
 mod access;
 mod acks;
 mod blocks;
+mod budget;
 mod connection;
 mod context;
 mod counters;

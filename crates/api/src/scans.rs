@@ -32,7 +32,7 @@ impl Scans {
             }
         }
         let tape = self.tape.clone();
-        self.loan = Some((number, self.pool.lend(Urgency::Live, move || tape.entry(number))));
+        self.loan = Some((number, self.pool.lend((None, Urgency::Live), move || tape.entry(number))));
         None
     }
 }

@@ -122,6 +122,7 @@ impl Server {
             unanswered: 0,
             streams: room::Streams::default(),
             rates: Rates::default(),
+            budgets: Default::default(),
             handshake_time: HANDSHAKE_TIME,
             subscribers_changed: false,
             scratch: vec![0; 32 * 1024].into(),

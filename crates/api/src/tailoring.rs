@@ -46,9 +46,9 @@ pub fn open(
     let sieve = Sieve::new(prefixes, unknown.is_some() && bookmark.is_none());
     let mut it =
         Tailoring { sources, venue, guide: None, sieve, caught: Wire::catching(), has_ticked: false };
-    let mut subscription = match bookmark.as_deref() {
+    let mut subscription = match bookmark {
         None => Subscription::open(from, history, unknown, &it.sources, &mut it.caught),
-        Some("") => {
+        Some(text) if text.is_empty() => {
             let opened =
                 Subscription::open(from, history, Some(Positions::new()), &it.sources, &mut it.caught);
             let mut cursor = Cursor::unread_before(opened.began_at.clone());
@@ -56,7 +56,7 @@ pub fn open(
             it.guide = Some(Guide::new(cursor));
             opened
         }
-        Some(text) => match it.resume(text) {
+        Some(text) => match it.resume(&text) {
             Ok(resumed) => resumed,
             Err(stop) => {
                 let idle = Subscription::open(None, history, None, &it.sources, &mut it.caught);
@@ -96,6 +96,10 @@ impl Tailoring {
             false => Ok(()),
         };
         self.pass_on(subscription, outcome, wire)
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.guide.as_ref().map_or(0, |it| it.heap_bytes)
     }
 
     pub fn handle_tick(&mut self, health: Health) {

@@ -43,7 +43,7 @@ mod target;
 mod tls;
 
 pub use connection::{Connection, Error, dial};
-pub use cursor::{Cursor, CursorError};
+pub use cursor::{Cursor, CursorError, MOST_BOOKMARK_BYTES, events_between_bookmarks};
 pub use evencast_types::{
     Act, Arrival, Conditions, Lapse, MAX_ORDER_BYTES, NodeId, OrderId, Refusal, Void, WallTime, WriterName,
     WriterTag,

@@ -4,18 +4,24 @@ and the order is withdrawn only when its last copy is.
 The Rust library's `cursor/copies.rs` has the same rules, and `journal/copies-of-an-order.md` has the reasons.
 """
 
-from collections import defaultdict, deque
+from bisect import bisect_left, bisect_right
+from collections import deque
 from collections.abc import Callable, Iterable, Mapping
 from copy import deepcopy
-from itertools import chain
+from itertools import chain, takewhile
+from operator import attrgetter
 from typing import Any, NamedTuple, TypeAlias
 
 from ._conditions import Turn
 from ._events import Abandoned, Arrival, Order, Superseded
 from ._recent import MAX_UNCONFIRMED
-from ._shown_turns import Runs, ShownTurns, WriterKey, add, contains
+from ._shown_turns import FIRM_BUDGET, ShownTurns, WriterKey, covers, joined, touching
 
 _END = 2**64
+# How often one abandonment may split pieces. A firm's holes, on both sides of a failover, need no more.
+_MOST_SPLITS = 2 * FIRM_BUDGET
+# The pieces that one publisher may have superseded, once an abandonment has split them.
+_MOST_SUPERSEDED = FIRM_BUDGET + _MOST_SPLITS
 
 
 class _Piece(NamedTuple):
@@ -29,8 +35,10 @@ class _Piece(NamedTuple):
     def turn_at(self, sequence: int) -> int:
         return self.turn + sequence - self.start
 
+    def turns(self) -> tuple[int, int]:
+        return self.turn, self.turn_at(self.end - 1)
 
-_Pieces: TypeAlias = dict[int, deque[_Piece]]
+
 Change: TypeAlias = Callable[["Copies"], None]
 
 
@@ -47,7 +55,9 @@ class Copies:
         # By publisher, the copies that may yet be abandoned, in sequence.
         self._unconfirmed = _load(saved.get("unconfirmed", {}))
         # Those that were abandoned while another stood, until one is confirmed. They have not been undone.
-        self._superseded = _load(saved.get("superseded", {}))
+        self._superseded = {
+            key: list(it)[-_MOST_SUPERSEDED:] for key, it in _load(saved.get("superseded", {})).items()
+        }
 
     def save(self) -> dict[str, Any]:
         # A handler must not disturb the change that it has interrupted.
@@ -77,26 +87,25 @@ class Copies:
             min(order.instant_ns, order.arrived_ns) // 10**9,
         )
         is_level = self.is_node_level and order.arrival is not Arrival.REPLAYED
+        level_s = order.arrived_ns // 10**9 if is_level else None
 
         def change(it: Copies) -> None:
             if writer:
-                it._note(publisher, _Piece(sequence, sequence + 1, turn, writer), second, is_level)
+                it._note(publisher, _Piece(sequence, sequence + 1, turn, writer), second, level_s)
             it.confirm(publisher, sequence - MAX_UNCONFIRMED)
 
         return bool(order.data and writer and self._shown.has(writer, turn, second)), change
 
-    def _note(self, publisher: int, piece: _Piece, second: int, is_level: bool) -> None:
+    def _note(self, publisher: int, piece: _Piece, second: int, level_s: int | None) -> None:
+        """`level_s` is when the order arrived, if the subscriber has had all that the tape has."""
         self._shown.note(piece.writer, piece.turn, second, publisher)
-        if not (pieces := self._unconfirmed.get(publisher)):
+        if pieces := self._unconfirmed.get(publisher):
+            _push(pieces, piece)
+        else:
             self._unconfirmed[publisher] = deque([piece])
-        elif (last := pieces[-1]).end != piece.end:
-            if (last.end, last.turn_at(last.end), last.writer) == (piece.start, piece.turn, piece.writer):
-                pieces[-1] = _Piece(last.start, piece.end, last.turn, last.writer)
-            else:
-                pieces.append(piece)
-        if is_level:
-            lists = chain(self._unconfirmed.values(), self._superseded.values())
-            self._shown.forget(piece.writer[0], second, (it.writer for some in lists for it in some))
+        if level_s is not None:
+            lists = (some for all in (self._unconfirmed, self._superseded) for some in all.values())
+            self._shown.forget(piece.writer[0], second, level_s, (it.writer for some in lists for it in some))
 
     def confirm(self, publisher: int, end: int) -> None:
         """The publisher's orders below `end` can no longer be abandoned."""
@@ -112,10 +121,14 @@ class Copies:
         """What a program is told of an abandonment. The highest orders come first, so that each event steps
         the position back to its own start."""
         self.make_change()
-        publisher, pieces = told.publisher, self._unconfirmed.get(told.publisher, ())
-        stands = self._stands_among(self._unconfirmed | {publisher: _part(pieces, 0, told.start)})
+        publisher, pieces = told.publisher, self._unconfirmed.get(told.publisher, deque())
+        lost, others = (
+            _tail(pieces, told.start),
+            (it for it in self._unconfirmed.values() if it is not pieces),
+        )
+        standing = _Standing(self._shown, lost, chain(_part(pieces, 0, told.start) if lost else (), *others))
         events, top = list[Abandoned | Superseded](), told.end
-        for start, end in reversed(_numbers_where(_part(pieces, told.start, _END), stands)):
+        for start, end in reversed(standing.numbers(lost, stand=True)):
             events += [Abandoned(publisher, end, top)] if end < top else []
             events.append(Superseded(publisher, start, end))
             top = start
@@ -125,71 +138,125 @@ class Copies:
         """False if those orders were superseded before, so that the position has left them already."""
         self.make_change()
         publisher, start, end = event.publisher, event.start, event.end
-        unconfirmed, superseded = (it.get(publisher, deque()) for it in (self._unconfirmed, self._superseded))
-        moves = isinstance(event, Superseded) or end == position or not _part(superseded, start, end)
+        superseded = self._superseded.get(publisher, [])
+        moves = isinstance(event, Superseded) or end == position or not _places(superseded, start, end)
         if isinstance(event, Superseded):
-            superseded = superseded + deque(filter(self._is_open, _part(unconfirmed, start, _END)))
-        if moves:
-            unconfirmed = _part(unconfirmed, 0, start)
-        else:
-            superseded = _part(superseded, 0, start) + _part(superseded, end, _END)
+            superseded = superseded.copy()
+            for piece in filter(self._is_open, _tail(self._unconfirmed.get(publisher, deque()), start)):
+                _replace(superseded, piece.start, piece.end, [piece])
+                del superseded[:-FIRM_BUDGET]
+        elif not moves:
+            superseded = superseded.copy()
+            _replace(superseded, start, end, [])
+            del superseded[:-_MOST_SUPERSEDED]
 
         def change(it: Copies) -> None:
-            it._unconfirmed[publisher], it._superseded[publisher] = unconfirmed, superseded
+            it._superseded[publisher] = superseded
+            if moves:
+                _truncate(it._unconfirmed.get(publisher, deque()), start)
 
         return moves, change
 
     def orphans(self) -> list[Abandoned]:
         """The withdrawals of superseded orders whose other copies have all been abandoned since."""
         self.make_change()
-        self._superseded = {key: deque(filter(self._is_open, it)) for key, it in self._superseded.items()}
-        stands = self._stands_among(self._unconfirmed)
+        self._superseded = {
+            key: list(filter(self._is_open, it)) for key, it in self._superseded.items() if it
+        }
+        standing = _Standing(
+            self._shown, chain(*self._superseded.values()), chain(*self._unconfirmed.values())
+        )
         return [
             Abandoned(publisher, start, end)
             for publisher, pieces in sorted(self._superseded.items())
-            for start, end in _numbers_where(pieces, lambda writer, turn: not stands(writer, turn))
+            for start, end in standing.numbers(pieces, stand=False)
         ]
 
     def _is_open(self, it: _Piece) -> bool:
-        return not all(
-            self._shown.is_confirmed(it.writer, turn) for turn in range(it.turn, it.turn_at(it.end))
-        )
-
-    def _stands_among(self, pieces: _Pieces) -> Callable[[WriterKey, int], bool]:
-        """Whether a writer's turn has a copy that is confirmed, or is among `pieces`."""
-        turns = defaultdict[WriterKey, Runs](list)
-        for it in chain(*pieces.values()):
-            add(turns[it.writer], it.turn, it.turn_at(it.end - 1))
-        return lambda writer, turn: self._shown.is_confirmed(writer, turn) or contains(turns[writer], turn)
+        return not covers(self._shown.confirmed(it.writer), *it.turns())
 
 
-def _part(pieces: Iterable[_Piece], start: int, end: int) -> deque[_Piece]:
-    return deque(
+class _Standing:
+    """The turns of the writers of `asked` that have a copy which is confirmed, or is among `left`."""
+
+    def __init__(self, shown: ShownTurns, asked: Iterable[_Piece], left: Iterable[_Piece]) -> None:
+        turns = {writer: shown.confirmed(writer).copy() for writer in {it.writer for it in asked}}
+        for it in left if turns else ():
+            if it.writer in turns:
+                turns[it.writer].append(it.turns())
+        self._turns = {writer: joined(runs) for writer, runs in turns.items()}
+        # Past this, only the first of a piece's runs stands. Many pieces can lie over the same holes.
+        self._splits_left = _MOST_SPLITS
+
+    def numbers(self, pieces: Iterable[_Piece], stand: bool) -> list[tuple[int, int]]:
+        """The ranges of numbers among `pieces` that stand, or else those that do not."""
+        ranges: list[tuple[int, int]] = []
+        for it in pieces:
+            runs = self._turns[it.writer]
+            places = touching(runs, *it.turns())[: 1 + self._splits_left]
+            self._splits_left -= max(len(places) - 1, 0)
+            turns = (turn for at in places for turn in (runs[at][0], runs[at][1] + 1))
+            edges = [min(max(it.start + turn - it.turn, it.start), it.end) for turn in turns]
+            edges = edges if stand else [it.start, *edges, it.end]
+            for start, end in zip(edges[::2], edges[1::2], strict=True):
+                if start < end:
+                    ranges.append((ranges.pop()[0] if ranges and ranges[-1][1] == start else start, end))
+        return ranges
+
+
+def _push(pieces: deque[_Piece], piece: _Piece) -> None:
+    """It takes the place of every number from its own on."""
+    _truncate(pieces, piece.start)
+    last = pieces[-1] if pieces else None
+    if last and (last.end, last.turn_at(last.end), last.writer) == (piece.start, piece.turn, piece.writer):
+        pieces[-1] = _Piece(last.start, piece.end, last.turn, last.writer)
+    elif piece.start < piece.end:
+        pieces.append(piece)
+
+
+def _truncate(pieces: deque[_Piece], end: int) -> None:
+    while pieces and end < (last := pieces[-1]).end:
+        if last.start < end:
+            pieces[-1] = last._replace(end=end)
+        else:
+            pieces.pop()
+
+
+def _tail(pieces: deque[_Piece], start: int) -> list[_Piece]:
+    return _part(takewhile(lambda it: start < it.end, reversed(pieces)), start, _END)[::-1]
+
+
+def _places(pieces: list[_Piece], start: int, end: int) -> range:
+    """Of those that have any of these numbers."""
+    first = bisect_right(pieces, start, key=attrgetter("end"))
+    return range(first, bisect_left(pieces, end, key=attrgetter("start")) if start < end else first)
+
+
+def _replace(pieces: list[_Piece], start: int, end: int, new: list[_Piece]) -> None:
+    places = _places(pieces, start, end)
+    old = pieces[places.start : places.stop]
+    pieces[places.start : places.stop] = _part(old, 0, start) + new + _part(old, end, _END)
+
+
+def _part(pieces: Iterable[_Piece], start: int, end: int) -> list[_Piece]:
+    return [
         it
         if start <= it.start and it.end <= end
         else _Piece(max(start, it.start), min(end, it.end), it.turn_at(max(start, it.start)), it.writer)
         for it in pieces
         if start < it.end and it.start < end
-    )
+    ]
 
 
-def _numbers_where(pieces: Iterable[_Piece], test: Callable[[WriterKey, int], bool]) -> list[tuple[int, int]]:
-    """The ranges of numbers whose writer and turn pass the test."""
-    ranges: list[tuple[int, int]] = []
-    for at in (at for it in pieces for at in range(it.start, it.end) if test(it.writer, it.turn_at(at))):
-        ranges.append((ranges.pop()[0] if ranges and ranges[-1][1] == at else at, at + 1))
-    return ranges
+def _load(saved: Mapping[str, Any]) -> dict[int, deque[_Piece]]:
+    """Each publisher's are then in sequence, and no two share a number."""
+    lists = {int(publisher): deque[_Piece]() for publisher in saved}
+    for publisher, pieces in saved.items():
+        for start, end, turn, (firm, number, name, mark) in sorted(pieces, key=lambda it: int(it[0])):
+            writer = int(firm), int(number), name, int(mark)
+            _push(lists[int(publisher)], _Piece(int(start), int(end), int(turn), writer))
+    return lists
 
 
-def _load(saved: Mapping[str, Any]) -> _Pieces:
-    return {
-        int(publisher): deque(
-            _Piece(int(start), int(end), int(turn), (int(firm), int(number), name, int(mark)))
-            for start, end, turn, (firm, number, name, mark) in pieces
-        )
-        for publisher, pieces in saved.items()
-    }
-
-
-def _save(pieces: _Pieces) -> dict[str, Any]:
+def _save(pieces: Mapping[int, Iterable[_Piece]]) -> dict[str, Any]:
     return {str(key): [[*it[:3], list(it.writer)] for it in some] for key, some in pieces.items() if some}

@@ -168,15 +168,19 @@ class Cursor:
         position, jumps = start, self._jumps[publisher].copy()
         while jumps and start < jumps[-1].stop:
             position = min(position, jumps.pop().start)
-        (recent, tail), earlier = self._recent[publisher].divide(start), self._abandoned[publisher]
-        abandoned = (earlier if len(earlier) + len(tail) <= 2 * MAX_UNCONFIRMED else {}) | dict.fromkeys(tail)
+        tail, abandoned = self._recent[publisher].tail(start), self._abandoned[publisher]
+        if len(abandoned) + len(tail) > 2 * MAX_UNCONFIRMED:
+            abandoned = {}
+        marks = dict.fromkeys(tail)
         last = self.last.get(publisher, _NO_ORDER)
         # The subscriber may have begun after the jump.
         leaves_its_epoch = self.positions.get(publisher, 0) - start > MAX_UNCONFIRMED
-        self.must_resubscribe = leaves_its_epoch or len(jumps) < len(self._jumps[publisher])
+        must_resubscribe = leaves_its_epoch or len(jumps) < len(self._jumps[publisher])
+        self._recent[publisher].truncate(start, len(tail))
+        abandoned |= marks
         self.positions[publisher], self._jumps[publisher] = position, jumps
         self.last[publisher] = last if last[0] < position else _NO_ORDER
-        self._recent[publisher], self._abandoned[publisher] = recent, abandoned
+        self.must_resubscribe, self._abandoned[publisher] = must_resubscribe, abandoned
         if publisher in self.confirmed and position < self.confirmed[publisher]:
             self.confirmed[publisher] = position
         if publisher in self._unrecorded and position < self._unrecorded[publisher]:

@@ -13,11 +13,14 @@ from ._conditions import Turn
 from ._events import Order
 from ._pending import RENEWAL, writers_mark
 
+# What one firm's writers may cost, at one for each hole in their turns. Past it, the firm loses those that
+# were heard longest ago, and its lowest holes are closed. So only its own late copies can be misjudged.
+FIRM_BUDGET = 4096
+_WRITER_COST = 4
 # So many of each firm's are kept, however old they are.
 _KEPT_WRITERS = 64
-# Only a firm that means to fill its readers' memory gets as far as these.
-_MAX_WRITERS = 1 << 16
-_MAX_RUNS = 1 << 17
+# A search for a firm's ended writers looks at every open copy.
+_SWEEP_EVERY_S = 60
 # Ten times the longest lease.
 _FORGET_AFTER_S = 600
 # No node takes an order after its timeout, so the instants of its copies are closer than this.
@@ -30,17 +33,39 @@ Runs: TypeAlias = list[tuple[int, int]]
 WriterKey: TypeAlias = tuple[int, int, str, int]
 
 
-def contains(runs: Runs, turn: int) -> bool:
-    return (at := bisect_left(runs, turn, key=_LAST)) < len(runs) and runs[at][0] <= turn
+def covers(runs: Runs, first: int, last: int) -> bool:
+    at = bisect_left(runs, first, key=_LAST)
+    return at < len(runs) and runs[at][0] <= first and last <= runs[at][1]
 
 
-def add(runs: Runs, first: int, last: int) -> None:
+def touching(runs: Runs, first: int, last: int) -> range:
+    """The places of the runs that have any of these turns."""
+    return range(bisect_left(runs, first, key=_LAST), bisect_right(runs, last, key=_FIRST))
+
+
+def joined(some: Iterable[tuple[int, int]]) -> Runs:
+    """They may come in any order, and overlap."""
+    runs: Runs = []
+    for first, last in sorted(some):
+        if runs and first <= runs[-1][1] + 1:
+            runs[-1] = runs[-1][0], max(last, runs[-1][1])
+        elif first <= last:
+            runs.append((first, last))
+    return runs
+
+
+def _add(runs: Runs, first: int, last: int) -> int:
+    """Gives how many holes that adds."""
     start, end = bisect_left(runs, first - 1, key=_LAST), bisect_right(runs, last + 1, key=_FIRST)
     if start < end:
         first, last = min(first, runs[start][0]), max(last, runs[end - 1][1])
+    holes = start + 1 - end if runs else 0
     runs[start:end] = [(first, last)]
-    if len(runs) > _MAX_RUNS:
-        runs[:2] = [(runs[0][0], runs[1][1])]
+    return holes
+
+
+def _holes(runs: Runs) -> int:
+    return max(len(runs) - 1, 0)
 
 
 @dataclass(slots=True)
@@ -60,12 +85,18 @@ class ShownTurns:
         self._marks: dict[tuple[int, int, str], set[int]] = {}
         # By firm, the highest number of a forgotten writer, and a second before which all their copies are.
         self._forgotten = {int(firm): (int(a), int(b)) for firm, (a, b) in saved.get("forgotten", {}).items()}
-        self._swept_s: dict[int, int] = {}
+        self._next_sweep_s: dict[int, int] = {}
+        # An interruption can leave one a little out, until it is counted again.
+        self._costs: dict[int, int] = {}
         for firm, writers in saved.get("writers", {}).items():
             for it in writers:
                 shown = self._entry((int(firm), int(it["number"]), it["name"], int(it.get("mark", 0))))
-                shown.turns, shown.confirmed = _pairs(it["turns"]), _pairs(it.get("confirmed", it["turns"]))
+                shown.turns = joined(_pairs(it["turns"]))
+                shown.confirmed = joined(_pairs(it.get("confirmed", it["turns"])))
                 [shown.heard] = _pairs([it.get("heard", shown.heard)])
+        for firm in self._firms:
+            self._count(firm)
+            self._charge(firm, 0)
 
     def save(self) -> dict[str, Any]:
         def save(key: WriterKey, it: _Shown) -> dict[str, Any]:
@@ -100,38 +131,63 @@ class ShownTurns:
 
     def has(self, key: WriterKey, turn: int, second: int) -> bool:
         # A cursor of 0.4.0 has each writer's turns without its mark.
-        if (old := self._get((*key[:3], 0))) and old.heard[0] < 0 and contains(old.turns, turn):
+        if (old := self._get((*key[:3], 0))) and old.heard[0] < 0 and covers(old.turns, turn, turn):
             return True
         # All of a writer's orders that count have been shown by the time it is forgotten.
         number, before_s = self._forgotten.get(key[0], (0, 0))
         shown = self._get(key)
-        return (key[1] <= number and second < before_s) or bool(shown and contains(shown.turns, turn))
+        return (key[1] <= number and second < before_s) or bool(shown and covers(shown.turns, turn, turn))
 
     def note(self, key: WriterKey, turn: int, second: int, publisher: int) -> None:
         shown = self._entry(key)
-        add(shown.turns, turn, turn)
         shown.heard = max(shown.heard[0], second), publisher
-        if len(writers := self._firms[key[0]]) > _MAX_WRITERS:
-            self._remove(next(iter(writers)))
+        self._charge(key[0], _add(shown.turns, turn, turn))
 
-    def forget(self, firm: int, second: int, needed: Iterable[WriterKey]) -> None:
+    def forget(self, firm: int, second: int, arrived_s: int, needed: Iterable[WriterKey]) -> None:
         """Forgets writers that ended long ago. The subscriber must have had all that the tape has."""
         writers = self._firms[firm]
-        if len(writers) <= _KEPT_WRITERS or second <= self._swept_s.get(firm, 0):
+        if len(writers) <= _KEPT_WRITERS or arrived_s < self._next_sweep_s.get(firm, 0):
             return
-        self._swept_s[firm], before_s = second, max(second - _FORGET_AFTER_S, 0)
+        self._next_sweep_s[firm], before_s = arrived_s + _SWEEP_EVERY_S, max(second - _FORGET_AFTER_S, 0)
         ended = sorted({key for key, it in writers.items() if it.heard[0] < before_s}.difference(needed))
         for key in ended[: len(writers) - _KEPT_WRITERS]:
             number, end_s = self._forgotten.get(firm, (0, 0))
             self._forgotten[firm] = max(number, key[1]), max(end_s, before_s + _COPIES_APART_S)
             self._remove(key)
+        self._count(firm)
 
     def confirm(self, key: WriterKey, first: int, last: int) -> None:
         if shown := self._get(key):
-            add(shown.confirmed, first, last)
+            self._charge(key[0], _add(shown.confirmed, first, last))
 
-    def is_confirmed(self, key: WriterKey, turn: int) -> bool:
-        return bool((shown := self._get(key)) and contains(shown.confirmed, turn))
+    def confirmed(self, key: WriterKey) -> Runs:
+        """Its turns that have a copy on the tape."""
+        return shown.confirmed if (shown := self._get(key)) else []
+
+    def _charge(self, firm: int, cost: int) -> None:
+        self._costs[firm] += cost
+        if self._costs[firm] > FIRM_BUDGET:
+            # It frees a quarter at once, so that an order pays little of the search.
+            self._shrink(firm, FIRM_BUDGET * 3 // 4)
+
+    def _shrink(self, firm: int, cost: int) -> None:
+        """Two thirds of `cost` may go to writers. Those that have the most holes lose them first."""
+        writers = self._firms[firm]
+        by_age = sorted(writers, key=lambda key: (writers[key].heard, key), reverse=True)
+        for key in by_age[cost * 2 // 3 // _WRITER_COST :]:
+            self._remove(key)
+        lists = [runs for it in writers.values() for runs in (it.turns, it.confirmed) if len(runs) > 1]
+        most = room = cost - _WRITER_COST * len(writers)
+        while sum(min(_holes(it), most) for it in lists) > room:
+            most = most * 3 // 4
+        for runs in lists:
+            if (closed := _holes(runs) - most) > 0:
+                runs[: closed + 1] = [(runs[0][0], runs[closed][1])]
+        self._count(firm)
+
+    def _count(self, firm: int) -> None:
+        writers = self._firms[firm].values()
+        self._costs[firm] = sum(_WRITER_COST + _holes(it.turns) + _holes(it.confirmed) for it in writers)
 
     def _get(self, key: WriterKey) -> _Shown | None:
         return self._firms.get(key[0], {}).get(key)
@@ -140,6 +196,7 @@ class ShownTurns:
         if shown := self._get(key):
             return shown
         self._marks.setdefault(key[:3], set()).add(key[3])
+        self._costs[key[0]] = self._costs.get(key[0], 0) + _WRITER_COST
         return self._firms.setdefault(key[0], {}).setdefault(key, _Shown())
 
     def _remove(self, key: WriterKey) -> None:

@@ -6,6 +6,8 @@ use std::time::{Duration, Instant};
 use evencast_client::CloseReason;
 
 use super::{Connection, Phase, SLOW_READER_LIMIT};
+use crate::access::Sender;
+use crate::budget::{Charge, SMALL_BOOKMARK_BYTES};
 use crate::context::Context;
 use crate::pool::{Loan, Pool, Urgency};
 use crate::sources::Sources;
@@ -47,12 +49,12 @@ impl<T: Send + 'static> Lendable<T> {
     /// Takes steps with it on another thread, while they say that there is more.
     fn lend(
         &mut self,
-        (pool, urgency): (&Pool, Urgency),
+        (pool, payer, urgency): (&Pool, Option<Sender>, Urgency),
         mut wire: Wire,
         step: impl Fn(&mut T, &mut Wire) -> Result<bool, CloseReason> + Send + 'static,
     ) {
         let Some(mut source) = self.here.take() else { return };
-        self.loan = Some(pool.lend(urgency, move || {
+        self.loan = Some(pool.lend((payer, urgency), move || {
             let began = Instant::now();
             let outcome = loop {
                 match step(&mut source, &mut wire) {
@@ -79,7 +81,9 @@ impl Connection {
         context.silences.listen(context.now, true);
         let (wishes, mut wire) = (std::mem::take(&mut self.wishes), self.wire.twin());
         let node = (Sources::of(context), context.welcome.venue.clone());
-        self.subscription.loan = Some(context.pool.lend(Urgency::Live, move || {
+        let is_large = wishes.bookmark.as_ref().is_some_and(|it| it.len() > SMALL_BOOKMARK_BYTES);
+        let urgency = if is_large { Urgency::Bookmark } else { Urgency::Live };
+        self.subscription.loan = Some(context.pool.lend((self.pass.sender, urgency), move || {
             let (subscription, outcome) = crate::tailoring::open(wishes, node, &mut wire);
             (subscription, wire.buffers.output, outcome)
         }));
@@ -99,6 +103,10 @@ impl Connection {
         let was_subscribed = std::mem::take(&mut self.subscription).exists();
         context.subscribers_changed |= was_subscribed || std::mem::take(&mut self.wants_subscription);
         self.tape = Lendable::default();
+        if let Some(charge) = &mut self.charge {
+            self.wishes.bookmark = None;
+            charge.keep(self.wire.buffers.output.len());
+        }
     }
 
     /// Call it once the client's rights have been checked.
@@ -119,8 +127,14 @@ impl Connection {
                 self.wire.send_skew((context.venue_clock)(), false);
             }
             self.wire.append(bytes);
+            if let (Some(charge), Some(subscription)) = (&mut self.charge, &self.subscription.here) {
+                charge.keep(subscription.tailoring.as_ref().map_or(0, |it| it.heap_bytes()));
+            }
             if let Err(reason) = outcome {
                 self.close(reason, context);
+            } else if self.charge.as_ref().is_some_and(Charge::must_end) {
+                tracing::warn!("cut off a subscriber whose token's bookmarks take too much memory");
+                self.close(CloseReason::Full, context);
             } else if std::mem::take(&mut self.missed_ticks.subscription) {
                 self.tick_subscription(context);
             }
@@ -143,17 +157,25 @@ impl Connection {
             return false;
         }
         if self.proof.here.is_some() {
-            self.proof.lend((&context.pool, Urgency::Past), Wire::default(), |proof, wire| {
-                proof.feed(&mut wire.buffers.output);
-                Ok(!proof.is_over())
-            });
+            self.proof.lend(
+                (&context.pool, self.pass.sender, Urgency::Past),
+                Wire::default(),
+                |proof, wire| {
+                    proof.feed(&mut wire.buffers.output);
+                    Ok(!proof.is_over())
+                },
+            );
         }
         let must_wait = |it: &Reading| it.seeks_the_present() && !context.has_the_present();
         if let Some(tape) = self.tape.here.as_ref().filter(|it| it.can_be_fed() && !must_wait(it)) {
-            self.tape.lend((&context.pool, tape.urgency()), self.wire.twin(), |tape, wire| {
-                tape.feed(wire);
-                Ok(tape.can_be_fed())
-            });
+            self.tape.lend(
+                (&context.pool, self.pass.sender, tape.urgency()),
+                self.wire.twin(),
+                |tape, wire| {
+                    tape.feed(wire);
+                    Ok(tape.can_be_fed())
+                },
+            );
         }
         let Some(subscription) = self.subscription.here.as_ref().filter(|it| it.can_be_fed()) else {
             return false;
@@ -163,10 +185,14 @@ impl Connection {
         }
         let urgency = if subscription.is_live() { Urgency::Live } else { Urgency::Past };
         let tally = std::sync::Arc::clone(&context.tally);
-        self.subscription.lend((&context.pool, urgency), self.wire.twin(), move |subscription, wire| {
-            subscription.feed(wire, Instant::now(), &tally)?;
-            Ok(subscription.can_be_fed() && !subscription.is_at_hand(u64::MAX))
-        });
+        self.subscription.lend(
+            (&context.pool, self.pass.sender, urgency),
+            self.wire.twin(),
+            move |subscription, wire| {
+                subscription.feed(wire, Instant::now(), &tally)?;
+                Ok(subscription.can_be_fed() && !subscription.is_at_hand(u64::MAX))
+            },
+        );
         false
     }
 

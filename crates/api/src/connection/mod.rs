@@ -17,6 +17,7 @@ use mio::{Interest, Token};
 
 use crate::access::{Pass, Reach};
 use crate::acks::{Acks, Awaited};
+use crate::budget::Charge;
 use crate::context::Context;
 use crate::counters::Tally;
 use crate::http;
@@ -40,6 +41,8 @@ const QUESTION_LIMIT: Duration = Duration::from_secs(2);
 const SLOW_READER_LIMIT: Duration = Duration::from_secs(5);
 /// A slow reader finds out why it was cut off only when it has read what came before.
 const LINGER_LIMIT: Duration = Duration::from_secs(60);
+/// More output than this is not moved up after each write, since a reader can make those as small as it likes.
+const LARGE_OUTPUT_BYTES: usize = 1 << 20;
 /// Of an order of the libraries'.
 const LONGEST_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -79,6 +82,8 @@ pub struct Connection {
     /// Since when the socket has taken nothing.
     blocked_since: Option<Instant>,
     awaits_room: bool,
+    /// So much of the output has been written, and has yet to be taken out of it.
+    written: usize,
     wire: Wire,
     acks: Acks,
     next_order: NextOrder,
@@ -93,6 +98,8 @@ pub struct Connection {
     was_refused: Arc<AtomicBool>,
     /// For the subscription.
     wishes: Wishes,
+    /// For its bookmark, and then for the cursor that the node keeps.
+    charge: Option<Charge>,
     /// It has been asked for, and cannot start yet.
     wants_subscription: bool,
     subscription: Lendable<Subscription>,
@@ -122,6 +129,7 @@ impl Connection {
             input: Input::Ready,
             blocked_since: None,
             awaits_room: false,
+            written: 0,
             wire: Wire::default(),
             acks: Acks::default(),
             next_order: NextOrder::default(),
@@ -132,6 +140,7 @@ impl Connection {
             was_invalid: false,
             was_refused: Arc::default(),
             wishes: Wishes::default(),
+            charge: None,
             wants_subscription: false,
             subscription: Lendable::default(),
             is_subscribing: false,
@@ -450,9 +459,15 @@ impl Connection {
             return Ok(());
         }
         let output = &mut self.wire.buffers.output;
-        match self.stream.write(output) {
+        match self.stream.write(&output[self.written..]) {
             Ok(count) => {
-                output.drain(..count);
+                self.written += count;
+                if output.len() - self.written <= LARGE_OUTPUT_BYTES.max(self.written) {
+                    output.drain(..std::mem::take(&mut self.written));
+                }
+                if output.is_empty() {
+                    output.shrink_to(LARGE_OUTPUT_BYTES);
+                }
                 self.blocked_since = None;
             }
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => {

@@ -7,14 +7,15 @@ use std::time::Instant;
 use bytes::{Buf, Bytes};
 use evencast_client::binary::PREAMBLE;
 use evencast_client::{
-    CloseReason, Event, Meant, Message, Positions, Request, Terms, VERSION, first_node, is_a_writers,
+    CloseReason, Event, MOST_BOOKMARK_BYTES, Meant, Message, Positions, Request, Terms, VERSION, first_node,
+    is_a_writers,
 };
 use evencast_types::{MAX_ORDER_BYTES, NodeId, OrderId, Refusal, Roster, Sequence};
 
 use super::{Connection, Input, NextOrder, Phase};
 use crate::access::Reach;
+use crate::budget::Charge;
 use crate::context::Context;
-use crate::guide::MOST_BOOKMARK_BYTES;
 use crate::http::{self, Route};
 use crate::mail::{Answer, Query, Question, SUBMISSIONS_PER_TURN, Submission};
 use crate::old_orders::{Finding, FirstAttempt};
@@ -41,6 +42,9 @@ impl Connection {
     /// Acts on what has come, with one read at most. True if there may be more.
     pub(super) fn take_input(&mut self, context: &mut Context) -> io::Result<bool> {
         let mut has_read = false;
+        if let Some(charge) = &mut self.charge {
+            charge.try_to_lead();
+        }
         while self.wants_input(context) {
             if self.take_next(context) {
                 continue;
@@ -69,7 +73,11 @@ impl Connection {
     pub(super) fn wants_input(&self, context: &Context) -> bool {
         match self.phase {
             Phase::Asking(_) | Phase::Over => false,
-            Phase::Streaming if self.is_subscribing => false,
+            Phase::Streaming
+                if self.is_subscribing || self.charge.as_ref().is_some_and(Charge::must_wait) =>
+            {
+                false
+            }
             Phase::Streaming => {
                 self.acks.unanswered < MAX_UNANSWERED
                     && !self.awaits_firm()
@@ -219,11 +227,12 @@ impl Connection {
                 context.tally.connections_denied.add(1);
                 self.close(CloseReason::Forbidden, context);
             }
-            (Incoming::Request(Request::Subscribe { .. } | Request::Writer { .. }), _)
-                if context.is_archive =>
-            {
-                self.close(CloseReason::TapeOnly, context)
-            }
+            (
+                Incoming::Request(
+                    Request::Subscribe { .. } | Request::Bookmark { .. } | Request::Writer { .. },
+                ),
+                _,
+            ) if context.is_archive => self.close(CloseReason::TapeOnly, context),
             (Incoming::Request(Request::Terms(terms)), _) => {
                 self.has_sent_expiry |= terms.conditions.expires.is_some();
                 if !self.next_order.add_terms(terms) {
@@ -455,11 +464,14 @@ impl Connection {
             return self.reject("`bookmark` comes before `subscribe`", context);
         }
         let bookmark = self.wishes.bookmark.get_or_insert_default();
-        bookmark.push_str(piece);
-        if bookmark.len() > MOST_BOOKMARK_BYTES {
-            self.reject("a bookmark has at most 32 MiB", context);
-            self.close(CloseReason::BadStream, context);
+        if bookmark.len() + piece.len() > MOST_BOOKMARK_BYTES {
+            self.reject(&format!("a bookmark has at most {} MiB", MOST_BOOKMARK_BYTES >> 20), context);
+            return self.close(CloseReason::BadStream, context);
         }
+        bookmark.push_str(piece);
+        let charge = self.charge.get_or_insert_with(|| context.budgets.charge(self.pass.sender));
+        charge.add_arriving(piece.len());
+        charge.try_to_lead();
     }
 
     fn reject(&mut self, detail: &str, context: &Context) {

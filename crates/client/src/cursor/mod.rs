@@ -1,7 +1,9 @@
 //! A subscriber's place in every publisher's stream.
 
+mod bookmark;
 mod copies;
 mod mark;
+mod pieces;
 mod recent;
 mod runs;
 mod saved;
@@ -16,6 +18,7 @@ use evencast_types::NodeId;
 use rustc_hash::FxHashMap;
 
 use crate::{Event, History, LastOrder, Order, Positions};
+pub use bookmark::{MOST_BOOKMARK_BYTES, events_between_bookmarks};
 use copies::Copies;
 use mark::{Mark, mark};
 use recent::{MAX_UNCONFIRMED, Recent};
@@ -78,7 +81,12 @@ impl Cursor {
 
     /// How many copies of writers' orders it follows.
     pub fn open_copies(&self) -> u64 {
-        let pieces = self.copies.unconfirmed.values().chain(self.copies.superseded.values()).flatten();
+        let pieces = self
+            .copies
+            .unconfirmed
+            .values()
+            .chain(self.copies.superseded.values())
+            .flat_map(pieces::Pieces::iter);
         pieces.map(|it| it.count()).fold(0, u64::saturating_add)
     }
 

@@ -6,11 +6,13 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use evencast_types::NodeId;
 use serde::{Deserialize, Serialize};
 
-use super::copies::{Copies, Pieces};
+use super::bookmark::MOST_PACKED_PIECES;
+use super::copies::{ByPublisher, Copies, MOST_SUPERSEDED};
 use super::mark::{Mark, marks};
+use super::pieces::Packed;
 use super::recent::Recent;
 use super::turns::{SavedWriter, ShownTurns};
-use super::{Cursor, Positions, Stream};
+use super::{Cursor, MAX_JUMPS, Positions, Stream};
 use crate::LastOrder;
 
 const VERSION: u64 = 1;
@@ -21,6 +23,12 @@ pub enum CursorError {
     Json(#[from] serde_json::Error),
     #[error("its `version` is not {VERSION}")]
     Version,
+    #[error("it has too many {0}")]
+    TooLarge(&'static str),
+    #[error("its `packed` orders are damaged, or too many")]
+    Packed,
+    #[error(transparent)]
+    Event(#[from] crate::json::DecodeError),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -36,10 +44,18 @@ struct Saved<'a> {
     writers: BTreeMap<NodeId, Vec<SavedWriter>>,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     forgotten: BTreeMap<NodeId, (u64, u64)>,
+    #[serde(default, skip_serializing_if = "is_empty_list")]
+    unconfirmed: Option<Cow<'a, ByPublisher>>,
+    /// In a large bookmark, it takes the place of `unconfirmed`. That is `null` then, so that a reader which does not
+    /// know this field refuses the cursor.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    unconfirmed: Pieces,
+    packed: BTreeMap<NodeId, Packed>,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    superseded: Pieces,
+    superseded: Cow<'a, ByPublisher>,
+}
+
+fn is_empty_list(pieces: &Option<Cow<'_, ByPublisher>>) -> bool {
+    pieces.as_ref().is_some_and(|it| it.is_empty())
 }
 
 impl Saved<'_> {
@@ -47,7 +63,8 @@ impl Saved<'_> {
     /// numbers of a writer's orders, and a brief one kept no order at all.
     fn lacks_records(&self) -> bool {
         let any = |holds: fn(&Memory) -> bool| self.memory.values().any(holds);
-        let is_old = self.unconfirmed.is_empty() && !any(|it| it.confirmed.or(it.unrecorded).is_some());
+        let is_old = self.unconfirmed.as_ref().is_none_or(|it| it.is_empty())
+            && !any(|it| it.confirmed.or(it.unrecorded).is_some());
         let has_read = self.venue.is_none() || any(|it| it.last.is_some() || !it.jumps.is_empty());
         is_old && (!self.writers.is_empty() || has_read && !any(|it| it.recent.first().is_some()))
     }
@@ -78,15 +95,23 @@ impl Cursor {
     /// All that another process needs in order to go on exactly as this one would, as JSON. It takes 27 bytes
     /// for each order of the last 100 s.
     pub fn save(&self) -> String {
-        self.save_with(|stream| Cow::Borrowed(&stream.recent))
+        self.save_with(|stream| Cow::Borrowed(&stream.recent), BTreeMap::new())
     }
 
     /// A small form, to save often. It leaves out the orders that are on the tape, which cannot come again.
     pub fn save_brief(&self) -> String {
-        self.save_with(|stream| Cow::Owned(stream.recent.since(stream.confirmed.unwrap_or(0))))
+        self.save_with(
+            |stream| Cow::Owned(stream.recent.since(stream.confirmed.unwrap_or(0))),
+            BTreeMap::new(),
+        )
     }
 
-    fn save_with(&self, keep: fn(&Stream) -> Cow<'_, Recent>) -> String {
+    /// `packed` has all the unconfirmed copies, or none.
+    pub(super) fn save_with(
+        &self,
+        keep: fn(&Stream) -> Cow<'_, Recent>,
+        packed: BTreeMap<NodeId, Packed>,
+    ) -> String {
         let memory = self.streams.iter().map(|(&publisher, stream)| {
             let Stream { holder, last, confirmed, .. } = *stream;
             let (jumps, abandoned) =
@@ -104,8 +129,9 @@ impl Cursor {
             memory: memory.collect(),
             writers: self.copies.shown.save(),
             forgotten: self.copies.shown.forgotten.clone(),
-            unconfirmed: self.copies.unconfirmed.clone(),
-            superseded: self.copies.superseded.clone(),
+            unconfirmed: packed.is_empty().then_some(Cow::Borrowed(&self.copies.unconfirmed)),
+            packed,
+            superseded: Cow::Borrowed(&self.copies.superseded),
         };
         serde_json::to_string(&saved).expect("every key is a number")
     }
@@ -115,15 +141,29 @@ impl Cursor {
         if serde_json::from_str::<Heading>(text)?.version != Some(VERSION) {
             return Err(CursorError::Version);
         }
-        let saved: Saved = serde_json::from_str(text)?;
+        let (mut saved, mut room): (Saved, _) = (serde_json::from_str(text)?, MOST_PACKED_PIECES);
+        for (publisher, packed) in std::mem::take(&mut saved.packed) {
+            saved
+                .unconfirmed
+                .get_or_insert_default()
+                .to_mut()
+                .insert(publisher, packed.unpack(&mut room).ok_or(CursorError::Packed)?);
+        }
         let lacks_records = saved.lacks_records();
-        let (unconfirmed, superseded) = (saved.unconfirmed, saved.superseded);
+        let (unconfirmed, mut superseded) =
+            (saved.unconfirmed.unwrap_or_default().into_owned(), saved.superseded.into_owned());
+        for pieces in superseded.values_mut() {
+            pieces.keep_last(MOST_SUPERSEDED);
+        }
         let shown = ShownTurns::load(saved.writers, saved.forgotten);
         let copies = Copies { shown, unconfirmed, superseded, is_node_level: false };
         let mut cursor = Self { venue: saved.venue, copies, ..Self::unread_before(saved.cursor) };
         for (publisher, Memory { jumps, abandoned, recent, holder, last, confirmed, unrecorded }) in
             saved.memory
         {
+            if jumps.len() > MAX_JUMPS {
+                return Err(CursorError::TooLarge("jumps"));
+            }
             let stream = cursor.stream(publisher);
             stream.unrecorded = unrecorded.unwrap_or(0);
             (stream.jumps, stream.recent, stream.confirmed) =

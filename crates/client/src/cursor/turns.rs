@@ -10,10 +10,14 @@ use super::runs::Runs;
 use crate::Order;
 use crate::publisher::{RENEWAL, writers_mark};
 
+/// What one firm's writers may cost, at one for each hole in their turns. Past it, the firm loses those that were heard
+/// longest ago, and its lowest holes are closed. So only its own late copies can be misjudged.
+pub const FIRM_BUDGET: usize = 4096;
+const WRITER_COST: usize = 4;
 /// So many of each firm's are kept, however old they are.
 const KEPT_WRITERS: usize = 64;
-/// Only a firm that means to fill its readers' memory opens so many within [`FORGET_AFTER_S`].
-const MAX_WRITERS: usize = 1 << 16;
+/// A search for a firm's ended writers looks at every open copy.
+const SWEEP_EVERY_S: u64 = 60;
 /// Ten times the longest lease.
 const FORGET_AFTER_S: u64 = 600;
 /// No node takes an order after its timeout, so the instants of its copies are closer than this.
@@ -40,7 +44,54 @@ pub struct ShownTurns {
 #[derive(Clone, Debug, Default)]
 struct Firm {
     writers: BTreeMap<WriterKey, Shown>,
-    swept_s: u64,
+    cost: usize,
+    next_sweep_s: u64,
+}
+
+impl Firm {
+    /// Changes a writer, which it may not have yet.
+    fn change<T>(&mut self, key: WriterKey, change: impl FnOnce(&mut Shown) -> T) -> T {
+        let shown = self.writers.entry(key).or_insert_with(|| {
+            self.cost += WRITER_COST;
+            Shown::default()
+        });
+        self.cost -= shown.cost();
+        let outcome = change(shown);
+        self.cost += shown.cost();
+        self.keep_to_budget();
+        outcome
+    }
+
+    /// It frees a quarter at once, so that an order pays little of the search.
+    fn keep_to_budget(&mut self) {
+        if self.cost > FIRM_BUDGET {
+            self.shrink_to(FIRM_BUDGET * 3 / 4);
+        }
+    }
+
+    /// Two thirds of `cost` may go to writers. Those that have the most holes lose them first.
+    fn shrink_to(&mut self, cost: usize) {
+        let mut by_age = Vec::from_iter(self.writers.iter().map(|(&key, it)| (it.heard, key)));
+        by_age.sort_unstable();
+        for (_, key) in by_age.iter().rev().skip(cost * 2 / 3 / WRITER_COST) {
+            self.writers.remove(key);
+        }
+        let room = cost - WRITER_COST * self.writers.len();
+        let mut lists =
+            Vec::from_iter(self.writers.values_mut().flat_map(|it| [&mut it.turns, &mut it.confirmed]));
+        let mut most = room;
+        while lists.iter().map(|it| it.holes().min(most)).sum::<usize>() > room {
+            most = most * 3 / 4;
+        }
+        for list in &mut lists {
+            list.keep_holes(most);
+        }
+        self.count();
+    }
+
+    fn count(&mut self) {
+        self.cost = self.writers.values().map(Shown::cost).sum();
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -50,6 +101,12 @@ struct Shown {
     confirmed: Runs,
     /// The second and the publisher of its last order.
     heard: Option<(u64, NodeId)>,
+}
+
+impl Shown {
+    fn cost(&self) -> usize {
+        WRITER_COST + self.turns.holes() + self.confirmed.holes()
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -92,46 +149,67 @@ impl ShownTurns {
         // A cursor of 0.4.0 has each writer's turns without its mark.
         let unmarked = self.get(WriterKey(firm, number, name, 0));
         let was_saved = unmarked.is_some_and(|it| it.heard.is_none() && it.turns.contains(turn));
-        let writers = &mut self.firms.entry(firm).or_default().writers;
-        let shown = writers.entry(key).or_default();
         // All of a writer's orders that count have been shown by the time it is forgotten.
         let is_forgotten = self.forgotten.get(&firm).is_some_and(|it| number <= it.0 && second < it.1);
-        let is_repeat = shown.turns.contains(turn) || is_forgotten || was_saved;
-        shown.turns.add((turn, turn));
-        shown.heard = Some((shown.heard.map_or(second, |it| it.0.max(second)), publisher));
-        if writers.len() > MAX_WRITERS {
-            writers.pop_first();
-        }
-        is_repeat
+        self.firms.entry(firm).or_default().change(key, |shown| {
+            let is_repeat = shown.turns.contains(turn) || is_forgotten || was_saved;
+            shown.turns.add((turn, turn));
+            shown.heard = Some((shown.heard.map_or(second, |it| it.0.max(second)), publisher));
+            is_repeat
+        })
     }
 
     /// Forgets the writers of `key`'s firm that ended long before `second`, but for those that are `needed`. Call it
-    /// only if the subscriber has had all that the tape has.
-    pub fn forget(&mut self, key: WriterKey, second: u64, needed: impl FnOnce() -> BTreeSet<WriterKey>) {
+    /// only if the subscriber has had all that the tape has. The publisher has no say in `arrived_s`.
+    pub fn forget(
+        &mut self,
+        key: WriterKey,
+        (second, arrived_s): (u64, u64),
+        needed: impl Iterator<Item = WriterKey>,
+    ) {
         let firm = self.firms.entry(key.0).or_default();
         let spare = firm.writers.len().saturating_sub(KEPT_WRITERS);
-        if spare == 0 || second <= firm.swept_s {
+        if spare == 0 || arrived_s < firm.next_sweep_s {
             return;
         }
-        firm.swept_s = second;
-        let (before_s, needed) = (second.saturating_sub(FORGET_AFTER_S), needed());
+        firm.next_sweep_s = arrived_s + SWEEP_EVERY_S;
+        let before_s = second.saturating_sub(FORGET_AFTER_S);
+        let needed = BTreeSet::from_iter(needed.filter(|it| it.0 == key.0));
         let has_ended =
             |key: &_, it: &mut Shown| it.heard.is_none_or(|it| it.0 < before_s) && !needed.contains(key);
         if let Some((WriterKey(_, number, ..), _)) = firm.writers.extract_if(.., has_ended).take(spare).last()
         {
             let forgotten = self.forgotten.entry(key.0).or_default();
             *forgotten = (forgotten.0.max(number), forgotten.1.max(before_s + COPIES_APART_S));
+            firm.count();
         }
     }
 
     pub fn confirm(&mut self, key: WriterKey, turns: (u64, u64)) {
-        if let Some(shown) = self.firms.get_mut(&key.0).and_then(|it| it.writers.get_mut(&key)) {
-            shown.confirmed.add(turns);
+        if let Some(firm) = self.firms.get_mut(&key.0).filter(|it| it.writers.contains_key(&key)) {
+            firm.change(key, |shown| shown.confirmed.add(turns));
         }
     }
 
-    pub fn is_confirmed(&self, key: WriterKey, turn: u64) -> bool {
-        self.get(key).is_some_and(|it| it.confirmed.contains(turn))
+    pub fn is_confirmed(&self, key: WriterKey, turns: (u64, u64)) -> bool {
+        self.get(key).is_some_and(|it| it.confirmed.covers(turns))
+    }
+
+    /// The runs of its turns that have a copy on the tape.
+    pub fn confirmed(&self, key: WriterKey) -> &[(u64, u64)] {
+        self.get(key).map_or(&[], |it| it.confirmed.touching((0, u64::MAX)))
+    }
+
+    /// How much of its budget each firm has used.
+    pub fn costs(&self) -> impl Iterator<Item = (NodeId, usize)> {
+        self.firms.iter().map(|(&id, firm)| (id, firm.cost))
+    }
+
+    /// Gives what the firm costs then.
+    pub fn halve(&mut self, id: NodeId) -> usize {
+        let Some(firm) = self.firms.get_mut(&id) else { return 0 };
+        firm.shrink_to(firm.cost / 2);
+        firm.cost
     }
 
     fn get(&self, key: WriterKey) -> Option<&Shown> {
@@ -156,7 +234,10 @@ impl ShownTurns {
                 let confirmed = confirmed.unwrap_or_else(|| turns.clone());
                 (WriterKey(id, number, name, mark.unwrap_or(0)), Shown { turns, confirmed, heard })
             };
-            (id, Firm { writers: writers.into_iter().map(load).collect(), swept_s: 0 })
+            let mut firm = Firm { writers: writers.into_iter().map(load).collect(), ..Firm::default() };
+            firm.count();
+            firm.keep_to_budget();
+            (id, firm)
         });
         Self { firms: firms.collect(), forgotten }
     }

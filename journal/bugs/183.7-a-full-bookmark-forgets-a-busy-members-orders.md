@@ -1,0 +1,9 @@
+# 183.7: A full bookmark forgets some of a busy member's orders (a limit)
+
+It is what remains of [183.2](183.2-members-turns-spoil-every-bookmark.md), and a model found it while mending that.
+
+A bookmark has 36 MiB for unconfirmed orders and 8 MiB for abandoned ones. When a part is full, the node halves what its largest holders have. If 600 colluders each abandon 2,000 orders, an honest member that loses its disk with 1,000 open orders keeps about half of them. A JavaScript subscriber then gets the other retries with no `repeat`. In 0.5.0 that subscriber could not resume at all.
+
+A member may have 262,144 orders open, and a node cannot tell an honest loss of a disk from a staged one. Keeping all of 600 members' would take 4 GB, so no bookmark of a useful size can. Rust's and Python's cursors do keep them.
+
+`a_bookmark_knows_an_honest_members_abandoned_orders_however_many_the_others_have` shows it.
