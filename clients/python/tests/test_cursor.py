@@ -212,3 +212,11 @@ def test_orders_that_a_filter_left_out_take_no_room_and_the_rest_last_100_busy_s
     assert len(json.dumps(cursor.save())) < 100_000
     cursor.admit(Abandoned(7, 0, 1_999_001))
     assert [is_new(cursor, order(5_000_000 + id, id)) for id in (999, 1000, 1999)] == [True, False, False]
+
+
+def test_orders_that_a_filter_left_out_are_not_unknown() -> None:
+    cursor = Cursor({})
+    cursor.confirm({7: 5})
+    assert is_new(cursor, order(9, 1))
+    assert reopened(cursor, brief=True).unknown() == {}
+    assert Cursor({"version": 1, "cursor": {"7": 12}}).unknown() == {7: 12}

@@ -96,10 +96,7 @@ class Cursor:
 
     def unknown(self) -> dict[int, int]:
         """The positions before which it cannot tell what it was shown, where that may yet be abandoned."""
-        ends = {
-            key: max(self._recent[key].first(next), min(next, self._unrecorded.get(key, 0)))
-            for key, next in self.positions.items()
-        }
+        ends = {key: min(end, self.positions.get(key, 0)) for key, end in self._unrecorded.items()}
         return {key: end for key, end in ends.items() if end > self.confirmed.get(key, 0)}
 
     def can_undo(self, publisher: int, start: int) -> bool:

@@ -71,9 +71,6 @@ class Recent:
     def _begins_second(self, at: int) -> bool:
         return at == 0 or self.stretches[at - 1].second != self.stretches[at].second
 
-    def first(self, default: int) -> int:
-        return self.stretches[0].first if self.stretches else default
-
     def since(self, start: int) -> Iterator[Stretch]:
         """The orders numbered `start` and up."""
         for it in self.stretches:

@@ -96,10 +96,13 @@ impl Cursor {
         History { venue, last: last.collect() }
     }
 
-    /// The positions before which it cannot tell what it was shown, where that may yet be abandoned.
+    /// The positions before which it cannot tell what it was shown, where that may yet be abandoned. Any other hole in
+    /// its records is of orders that a filter left out.
     pub fn unknown(&self) -> Positions {
-        let open = self.streams.iter().filter(|(_, it)| it.known_from() > it.confirmed.unwrap_or(0));
-        open.map(|(&publisher, stream)| (publisher, stream.known_from())).collect()
+        let end = |it: &Stream| {
+            it.unrecorded_end().filter(|_| it.next > it.confirmed.unwrap_or(0)).map(|end| end.min(it.next))
+        };
+        self.streams.iter().filter_map(|(&publisher, stream)| Some((publisher, end(stream)?))).collect()
     }
 
     /// Puts one publisher at `next`, past orders that were shown and that this cursor has not [admitted](Self::admit).
@@ -111,6 +114,17 @@ impl Cursor {
         }
         stream.confirmed.take_if(|_| stream.next != next);
         (stream.next, stream.last) = (next, None);
+    }
+
+    /// Puts one publisher at `next`, past orders that a filter left out, unless it is further already.
+    pub fn skip_to(&mut self, publisher: NodeId, next: u64) {
+        let stream = self.stream(publisher);
+        stream.next = stream.next.max(next);
+    }
+
+    /// The number of the publisher's next order.
+    pub fn position(&self, publisher: NodeId) -> Option<u64> {
+        self.streams.get(&publisher).map(|it| it.next)
     }
 
     /// How far each publisher's orders are known to be on the tape.
@@ -205,10 +219,6 @@ impl Stream {
     /// The end of the orders that it has no record of, while those may yet be abandoned.
     fn unrecorded_end(&self) -> Option<u64> {
         Some(self.unrecorded).filter(|&it| it > self.confirmed.unwrap_or(0))
-    }
-
-    fn known_from(&self) -> u64 {
-        self.recent.first().map_or(self.next, |it| it.max(self.unrecorded).min(self.next))
     }
 
     fn admit(&mut self, order: &mut Order) -> bool {
@@ -376,6 +386,18 @@ mod tests {
         assert!((0..3000).step_by(3).all(|it| cursor.is_new(&order(it, u128::from(it) + 1, it / 1000))));
         restart(&mut cursor, 3..2998, 500_000);
         assert_eq!([4, 1].map(|id| cursor.is_new(&order(500_004 - id, id.into(), 9))), [false, true]);
+    }
+
+    /// The Python package's tests tell the same story.
+    #[test]
+    fn orders_that_a_filter_left_out_are_not_unknown() {
+        let mut cursor = Cursor::default();
+        cursor.confirm(&[(PUBLISHER, 5)].into());
+        assert!(cursor.is_new(&order(9, 1, 0)));
+        let mut cursor = Cursor::load(&cursor.save_brief()).unwrap();
+        assert!(cursor.unknown().is_empty() && cursor.can_undo(PUBLISHER, 5));
+        cursor.move_to(PUBLISHER, 12);
+        assert_eq!(cursor.unknown(), [(PUBLISHER, 12)].into());
     }
 
     #[test]

@@ -20,6 +20,7 @@ use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{NodeArgs, STALLED_READER, StopRequests, runtime, unless_closed};
+use lines::Holes;
 use output::{Output, Pace, WRITE_BYTES};
 use place::{Place, Printed};
 
@@ -102,7 +103,7 @@ impl Args {
         let (log, printed) = mpsc::channel();
         let place = match self.cursor.clone() {
             Some(path) if self.output.is_some() => {
-                Some(Place::begin(path, subscriber.cursor().clone(), printed, &out)?)
+                Some(Place::begin(path, (subscriber.cursor().clone(), self.holes()), printed, &out)?)
             }
             Some(path) if !path.exists() => place::write(&path, subscriber.cursor().save()).map(|()| None)?,
             _ => None,
@@ -128,6 +129,10 @@ impl Args {
         keeping.block_on(keep(&out, place, signals, stop, ended))
     }
 
+    fn holes(&self) -> Holes {
+        if self.prefix.is_empty() { Holes::Unrecorded } else { Holes::Filtered }
+    }
+
     /// Where to start, and where the lines go.
     fn open(&self) -> anyhow::Result<(Start, Output)> {
         if let Some(cursor) = self.cursor.as_deref().and_then(real_path) {
@@ -140,13 +145,13 @@ impl Args {
         let (mut cursor, passed) = saved.unwrap_or_default();
         let about = |path: &PathBuf| format!("cannot resume from {}", path.display());
         let out = if let Some(path) = &self.output {
-            let file = record::open(path, &mut cursor, passed).with_context(|| about(path))?;
+            let file = record::open(path, &mut cursor, passed, self.holes()).with_context(|| about(path))?;
             resumes |= file.metadata()?.len() > 0;
             Output::new(file)?
         } else {
             let out = Output::new(io::stdout().as_fd().try_clone_to_owned()?.into())?;
             if let Some(path) = &self.after {
-                lines::pass_handled(path, &mut cursor).with_context(|| about(path))?;
+                lines::pass_handled(path, &mut cursor, self.holes()).with_context(|| about(path))?;
                 resumes |= !cursor.positions().is_empty();
             }
             if resumes {

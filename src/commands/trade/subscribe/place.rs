@@ -9,6 +9,7 @@ use anyhow::Context;
 use evencast_client::{Cursor, Event, Message, Positions};
 use serde::Deserialize;
 
+use super::lines::{Holes, pass_final};
 use super::output::Output;
 use super::record::Passed;
 
@@ -27,6 +28,7 @@ pub struct Printed {
 pub struct Place {
     path: PathBuf,
     cursor: Cursor,
+    holes: Holes,
     printed: Receiver<Printed>,
     unwritten: VecDeque<Printed>,
     /// Where this run began in the file of `--output`.
@@ -42,14 +44,14 @@ impl Place {
     /// can know it from any other before it holds an order.
     pub fn begin(
         path: PathBuf,
-        cursor: Cursor,
+        (cursor, holes): (Cursor, Holes),
         printed: Receiver<Printed>,
         out: &Output,
     ) -> anyhow::Result<Self> {
         let length = || out.file().metadata().map(|it| it.len());
         let (unwritten, passed_bytes, due_bytes) = Default::default();
         let mut place =
-            Self { path, cursor, printed, unwritten, start_bytes: length()?, passed_bytes, due_bytes };
+            Self { path, cursor, holes, printed, unwritten, start_bytes: length()?, passed_bytes, due_bytes };
         if place.start_bytes == 0 {
             place.save(out, false)?;
             let line =
@@ -64,7 +66,7 @@ impl Place {
         self.unwritten.extend(self.printed.try_iter());
         while let Some(mut printed) = self.unwritten.pop_front_if(|it| it.end_bytes <= written_bytes) {
             self.cursor.admit(&mut printed.event);
-            self.cursor.confirm(&printed.confirmed);
+            pass_final(&mut self.cursor, &printed.confirmed, self.holes);
             self.passed_bytes = printed.end_bytes;
         }
     }

@@ -9,7 +9,7 @@ use anyhow::{bail, ensure};
 use evencast_client::{Cursor, Event};
 use serde::{Deserialize, Serialize};
 
-use super::lines::pass_json;
+use super::lines::{Holes, pass_json};
 use super::text::print_json;
 
 const LINE_START: &[u8] = br#"{"type":""#;
@@ -55,7 +55,7 @@ impl Passed {
 }
 
 /// Opens the file for appending, and moves `cursor` past all that it holds.
-pub fn open(path: &Path, cursor: &mut Cursor, passed: Option<Passed>) -> anyhow::Result<File> {
+pub fn open(path: &Path, cursor: &mut Cursor, passed: Option<Passed>, holes: Holes) -> anyhow::Result<File> {
     let output = File::options().read(true).append(true).create(true).open(path)?;
     ensure!(output.metadata()?.is_file(), "it is not a regular file");
     match output.try_lock() {
@@ -78,7 +78,7 @@ pub fn open(path: &Path, cursor: &mut Cursor, passed: Option<Passed>) -> anyhow:
             break;
         }
         let is_ended = line.ends_with(b"\n");
-        match pass_json(cursor, &line) {
+        match pass_json(cursor, &line, holes) {
             Ok(()) if is_ended => start += line.len() as u64,
             Ok(()) => {
                 file.write_all_at(b"\n", end)?;
