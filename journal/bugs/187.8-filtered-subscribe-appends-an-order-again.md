@@ -1,6 +1,6 @@
-# 187.8: `subscribe --prefix --output` appends confirmed orders again, some with no `repeat` (open, no test in CI)
+# 187.8: `subscribe --prefix --output` appends confirmed orders again, some with no `repeat`
 
-A model found it on real daemons of 8faa7a69. `tests/open_bugs/record_finds/filtered-subscribe-appends-an-order-again.py` shows it.
+A model found it on real daemons of 8faa7a69.
 
 The promises: no subscriber is shown an order twice without `repeat`, and `--output` "appends each order once".
 
@@ -10,4 +10,6 @@ The command has two cursors. The subscriber's gets stubs, and so knows the first
 
 By the code, `pass_json` does the same for `--after` and after a crash. So does `Guide::read` for a bookmark with prefixes, if both events follow its last cursor.
 
-An abandonment that does not move the position should say so in its line, so that no cursor has to work that out. Or else a cursor should remember each `superseded` range by its numbers, whether or not it saw the orders. Moving the position up to each printed `final` is not enough, since an idle publisher has no further one.
+The fix needs no new field and no more memory. A node's `abandoned` always ends at the subscriber's position, and a cursor that is rebuilt from lines is never ahead of that. So one that ends below the cursor's position is of superseded orders, and moves nothing. The opposite mistake was there too: a filtered cursor took a second loss for such an event if it reached back past a superseded order, and did not step back.
+
+The last two stories of crates/client/fixtures/copies.txt fail without the fix, and both libraries play them.

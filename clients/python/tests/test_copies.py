@@ -74,6 +74,8 @@ class Program:
                 return str(len(self.cursor.save()["writers"]["1"]))
             case "saved":
                 return json.dumps(self.cursor.save()[words[0]], sort_keys=True, separators=",:")
+            case "told":
+                self.admit({"abandoned": Abandoned, "superseded": Superseded}[words[0]](*words[1:]))
             case "restart":
                 self.admit(Restart(*words))
             case "load":

@@ -135,11 +135,18 @@ class Copies:
         return [*events, Abandoned(publisher, told.start, top)] if told.start < top or not events else events
 
     def withdraw(self, event: Abandoned | Superseded, position: int) -> tuple[bool, Change]:
-        """False if those orders were superseded before, so that the position has left them already."""
+        """False if those orders were superseded before, so that the position has left them already.
+
+        Any other abandonment ends at the subscriber's position. A cursor that was rebuilt from filtered lines
+        can be behind that, and can lack superseded orders, but it is never ahead.
+        """
         self.make_change()
         publisher, start, end = event.publisher, event.start, event.end
         superseded = self._superseded.get(publisher, [])
-        moves = isinstance(event, Superseded) or end == position or not _places(superseded, start, end)
+        moves = isinstance(event, Superseded) or end == position
+        if not moves and position < end:
+            count = sum(it.end - it.start for it in _part(superseded, start, end))
+            moves = not count or (start < position and count < end - start)
         if isinstance(event, Superseded):
             superseded = superseded.copy()
             for piece in filter(self._is_open, _tail(self._unconfirmed.get(publisher, deque()), start)):

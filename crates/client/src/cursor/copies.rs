@@ -92,12 +92,18 @@ impl Copies {
     }
 
     /// False if those orders were superseded before, so that the position, which is `next`, has left them already.
+    ///
+    /// Any other abandonment ends at the subscriber's position. A cursor that was rebuilt from filtered lines can be
+    /// behind that, and can lack superseded orders, but it is never ahead.
     pub fn abandon(&mut self, publisher: NodeId, (from, to): (u64, u64), next: u64) -> bool {
-        let was_superseded = to != next && !take(&mut self.superseded, publisher, from, to).is_empty();
-        if !was_superseded {
+        let count = |it: &Pieces| it.between(from, to).map(Piece::count).sum::<u64>();
+        let known = self.superseded.get(&publisher).map_or(0, count);
+        let was_superseded = to < next || next < to && known > 0 && (next <= from || known == to - from);
+        if was_superseded {
+            take(&mut self.superseded, publisher, from, to);
+            self.superseded.entry(publisher).and_modify(|it| it.keep_last(MOST_SUPERSEDED));
+        } else {
             take(&mut self.unconfirmed, publisher, from, u64::MAX);
-        } else if let Some(pieces) = self.superseded.get_mut(&publisher) {
-            pieces.keep_last(MOST_SUPERSEDED);
         }
         !was_superseded
     }

@@ -49,6 +49,11 @@ fn play(cursor: &mut Cursor, words: &[&str], round: u64) -> String {
             let (parts, orphans) = (tell(cursor, parts), cursor.orphans());
             [parts, tell(cursor, orphans)].concat().join(", ").replace('"', "")
         }
+        "told" => {
+            let line = json!({"type": words[1], "publisher": number(2), "from": number(3), "to": number(4)});
+            admit(cursor, json::decode_event(line.to_string().as_bytes()).unwrap().unwrap());
+            String::new()
+        }
         "restart" => {
             admit(cursor, Event::Restart { publisher: publisher(), next: number(2) });
             String::new()
