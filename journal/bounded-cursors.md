@@ -1,6 +1,6 @@
 # What a cursor may cost
 
-Six faults ([183.1](bugs/183.1-small-bookmark-fills-the-nodes-memory.md) to 183.6) had one cause. A limit bounded the bytes of a bookmark, and not the work or the memory that they caused. And any member could decide how large an honest reader's cursor became. [bookmarks](bookmarks.md) had said that the node "bounds those, the bookmark's size and the time to read it". It stopped its clock before the quadratic step.
+Six faults ([183.1](bugs/183.1-small-bookmark-fills-the-nodes-memory.md) to [183.6](bugs/183.6-attestations-fill-a-restoring-engine.md)) had one cause. A limit bounded the bytes of a bookmark, and not the work or the memory that they caused. And any member could decide how large an honest reader's cursor became. [bookmarks](bookmarks.md) had said that the node "bounds those, the bookmark's size and the time to read it". It stopped its clock before the quadratic step.
 
 ## Three rules
 
@@ -33,6 +33,18 @@ Only the node halves. A library's cursor has no size to fit, so it keeps to the 
 - Colluders can keep about 20 MiB in every bookmark, for as long as it is carried.
 - A filtered cursor takes about 80 bytes for each order that it saw, in place of 27 for every order.
 - An abandonment of a writer's orders looks once at every open piece.
+
+## Measured
+
+On real daemons, with the profile `dev`, on a host whose cores were all busy. Each is one run.
+
+| Case | 0.5.0 | Now |
+|---|---|---|
+| An order at `evencast subscribe`, at the start and end of 152,000 turns with holes | 3.4 and 33.5 us | 4.2 and 3.6 us |
+| Bookmarks of 76 to 129 MiB that pass a limit, at a node with 3 GiB of address space to spare | | Refused, at a peak of 264 MiB |
+| A valid one of 119 MiB that names 65,536 firms, and then 40 of 24 MiB at once | | A peak of 800 MiB. A plain subscriber was live within 10 ms |
+
+The fuzz target `bookmark` ran for ten minutes on one core, without a sanitizer, and found nothing. That was only 7,685 inputs, since each builds up to 32,768 entries.
 
 ## Wrong guesses, and what the reports lacked
 

@@ -15,6 +15,7 @@ from venue import BINARY, Venue
 import evencast
 from evencast import Block, ChangeKind, MemberChange, Publisher, Refused, Rejected, Snapshot, Tape
 from evencast._connection import get_page
+from evencast._snapshot import _Found
 
 BOOK = Path(__file__).parents[3] / "examples/book/book.py"
 
@@ -259,3 +260,11 @@ def test_every_node_tells_of_a_barred_member_once_in_the_same_block(tmp_path: Pa
                     assert [it.changes for it in islice(tape, 3)] == [block.changes, [], []]
         finally:
             lab.terminate()
+
+
+def test_a_members_attestations_displace_only_its_own() -> None:
+    found = _Found({1, 2, 3, 4})
+    for member, blocks in (1, [1]), (2, [1]), (4, range(1, 9000)), (5, range(9000, 20_000)):
+        for block in blocks:
+            found.add(member, (block, "hash", "state"))
+    assert (found.by_claim()[1, "hash", "state"], len(found.by_claim())) == ({1, 2}, 1 + 1024)

@@ -1,5 +1,6 @@
 //! An engine's state after one block, and the orders in which firms attest it. See `journal/starting-an-engine-late.md`.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 use std::path::Path;
@@ -22,6 +23,9 @@ const KEPT: usize = 8;
 /// The search reads this many of the last blocks, and then twice as many before those, up to about two busy hours.
 const FIRST_SEARCHED: u64 = 128;
 const MOST_SEARCHED: u64 = 1 << 17;
+/// The search keeps so many of each member's attestations, by the highest blocks. Only the clerks' count.
+const KEPT_OF_A_CLERK: usize = 1024;
+const KEPT_OF_ANOTHER: usize = 16;
 
 /// Names a snapshot's bytes, and the file that has them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -175,6 +179,7 @@ pub struct Attestations {
     pub clerks: Vec<NodeId>,
     /// Who has attested each. One is dropped once the search has come to its block, and that has another hash.
     pub found: BTreeMap<Attestation, BTreeSet<NodeId>>,
+    by_member: BTreeMap<NodeId, BTreeSet<Attestation>>,
     /// The blocks that are yet to be read, and how many of them come next.
     unread: std::ops::Range<u64>,
     stride: u64,
@@ -189,6 +194,7 @@ impl Attestations {
             prefixes: Prefixes::new([format!("{}{engine} ", Attestation::PREFIX)]).expect("it is short"),
             clerks: roster.map_err(|_| Error::Ended)??.clerks,
             found: BTreeMap::new(),
+            by_member: BTreeMap::new(),
             unread: end.saturating_sub(MOST_SEARCHED)..end,
             stride: FIRST_SEARCHED,
         })
@@ -219,13 +225,31 @@ impl Attestations {
             for order in block.orders {
                 if let Some(attestation) = Attestation::in_order(&order).filter(|it| it.block < block.number)
                 {
-                    self.found.entry(attestation).or_default().insert(order.publisher);
+                    self.add(order.publisher, attestation);
                 }
             }
         }
         // The signers may have given the attested block up, and the tape then has another of that number.
         self.found.retain(|it, _| hashes.get(&it.block).is_none_or(|hash| *hash == it.hash));
+        for own in self.by_member.values_mut() {
+            own.retain(|it| self.found.contains_key(it));
+        }
         Ok(())
+    }
+
+    fn add(&mut self, member: NodeId, attestation: Attestation) {
+        let most = if self.clerks.contains(&member) { KEPT_OF_A_CLERK } else { KEPT_OF_ANOTHER };
+        let own = self.by_member.entry(member).or_default();
+        own.insert(attestation);
+        self.found.entry(attestation).or_default().insert(member);
+        if own.len() > most
+            && let Some(Entry::Occupied(mut by)) = own.pop_first().map(|oldest| self.found.entry(oldest))
+        {
+            by.get_mut().remove(&member);
+            if by.get().is_empty() {
+                by.remove();
+            }
+        }
     }
 
     pub fn clerks_for(&self, attestation: &Attestation) -> usize {
@@ -239,4 +263,28 @@ impl Attestations {
         let backed = Vec::from_iter(read.filter(|it| 3 * self.clerks_for(it) > self.clerks.len()));
         backed.chunk_by(|a, b| a.block == b.block).filter(|it| it.len() == 1).map(|it| *it[0]).collect()
     }
+}
+
+#[test]
+fn a_members_attestations_displace_only_its_own() {
+    let name = SnapshotName { engine: "book".parse().unwrap(), sha256: [1; 32] };
+    let after = |block| Attestation { block, hash: BlockHash([2; 32]), name };
+    let mut search = Attestations {
+        target: Target::new("unix:none".parse().unwrap()),
+        prefixes: Prefixes::default(),
+        clerks: (1..=4).map(NodeId).collect(),
+        found: BTreeMap::new(),
+        by_member: BTreeMap::new(),
+        unread: 0..0,
+        stride: 0,
+    };
+    for (member, blocks) in [(1, 1..2), (2, 1..2), (4, 1..9000), (5, 9000..20_000)] {
+        for block in blocks {
+            search.add(NodeId(member), after(block));
+        }
+    }
+    assert_eq!(
+        (search.trusted(), search.found.len()),
+        (vec![after(1)], 1 + KEPT_OF_A_CLERK + KEPT_OF_ANOTHER)
+    );
 }

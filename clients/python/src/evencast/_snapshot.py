@@ -1,10 +1,11 @@
 """An engine's state after one block, and the orders in which firms attest it."""
 
 import hashlib
+import heapq
 import os
 import re
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import closing
 from dataclasses import dataclass, field
 from functools import cached_property
@@ -29,6 +30,8 @@ _KEPT = 8
 # The search reads this many of the last blocks, and then twice as many, up to about two busy hours.
 _FIRST_SEARCHED = 128
 _MOST_SEARCHED = 1 << 17
+# The search keeps so many of each clerk's attestations, by the highest blocks, and nobody else's.
+_KEPT_OF_A_CLERK = 1024
 _SILENCE_LIMIT_S = 10.0
 
 # The block's number and hash, and the SHA-256 of the state.
@@ -83,8 +86,8 @@ class Snapshot:
         _check_name(engine)
         target, tried = Target(endpoint, credential, _SILENCE_LIMIT_S, ca_file), set[_Claim]()
         clerks = set(fetch_roster(None, endpoint, credential=credential, ca_file=ca_file).clerks)
-        for found in _search(engine, target):
-            backed = [claim for claim, members in found.items() if 3 * len(members & clerks) > len(clerks)]
+        for found in _search(engine, target, clerks):
+            backed = [claim for claim, members in found.items() if 3 * len(members) > len(clerks)]
             # Two for one block show that honest engines differ, and neither is trusted then.
             counts = Counter(block for block, _, _ in backed)
             for claim in sorted({it for it in backed if counts[it[0]] == 1} - tried, reverse=True):
@@ -111,8 +114,30 @@ def _claims(engine: str, orders: list[TapeOrder]) -> Iterator[tuple[int, _Claim]
             yield order.publisher, (int(it[2]), it[3].decode(), it[4].decode())
 
 
-def _search(engine: str, target: Target) -> Iterator[dict[_Claim, set[int]]]:
-    """Who has attested what, after each further stretch of the tape, from its end backwards.
+class _Found:
+    def __init__(self, clerks: set[int]) -> None:
+        self._by_clerk = {it: set[_Claim]() for it in clerks}
+
+    def add(self, member: int, claim: _Claim) -> None:
+        if (own := self._by_clerk.get(member)) is not None:
+            own.add(claim)
+            if len(own) > 2 * _KEPT_OF_A_CLERK:
+                self._by_clerk[member] = set(heapq.nlargest(_KEPT_OF_A_CLERK, own))
+
+    def drop_given_up(self, hashes: Mapping[int, str]) -> None:
+        for own in self._by_clerk.values():
+            own -= {it for it in own if hashes.get(it[0], it[1]) != it[1]}
+
+    def by_claim(self) -> dict[_Claim, set[int]]:
+        found = defaultdict[_Claim, set[int]](set)
+        for clerk, own in self._by_clerk.items():
+            for claim in heapq.nlargest(_KEPT_OF_A_CLERK, own):
+                found[claim].add(clerk)
+        return found
+
+
+def _search(engine: str, target: Target, clerks: set[int]) -> Iterator[dict[_Claim, set[int]]]:
+    """Which clerks have attested what, after each further stretch of the tape, from its end backwards.
 
     A claim is given once the search has come back to its block, so that every rival is known, and only if the
     tape has that block. The signers may have given it up.
@@ -130,7 +155,7 @@ def _search(engine: str, target: Target) -> Iterator[dict[_Claim, set[int]]]:
 
     with read_from(None) as tape:
         end = tape.cursor
-    found, first, stride = defaultdict[_Claim, set[int]](set), max(end - _MOST_SEARCHED, 0), _FIRST_SEARCHED
+    found, first, stride = _Found(clerks), max(end - _MOST_SEARCHED, 0), _FIRST_SEARCHED
     while first < end:
         start, hashes = max(end - stride, first), dict[int, str]()
         try:
@@ -139,15 +164,14 @@ def _search(engine: str, target: Target) -> Iterator[dict[_Claim, set[int]]]:
                     hashes[block.number] = block.hash
                     for member, claim in _claims(engine, block.orders):
                         if claim[0] < block.number:
-                            found[claim].add(member)
+                            found.add(member, claim)
         except TooOld as error:
             if error.first <= start:
                 raise
             first = error.first
             continue
-        for claim in [it for it in found if hashes.get(it[0], it[1]) != it[1]]:
-            del found[claim]
-        yield {claim: members for claim, members in found.items() if claim[0] >= start}
+        found.drop_given_up(hashes)
+        yield {claim: members for claim, members in found.by_claim().items() if claim[0] >= start}
         end, stride = start, 2 * stride
 
 
