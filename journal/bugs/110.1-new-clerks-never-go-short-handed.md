@@ -9,6 +9,8 @@ A tester, a model, found this on real daemons at e639d2bf, while it tested the f
 
 ## State
 
-It is not fixed, and `clerks_that_were_named_while_one_was_down_go_short_handed` in `crates/node` is expected to fail.
+It is fixed on wire 5, where no node of 0.4.0 can run, so the clerks go short-handed without any member's word. Any member could also forbid that, by claiming to run 0.4.0, and no longer can. The test is `on_wire_5_they_do_whatever_any_member_says`.
 
-A fix was built, and it worked in virtual time. A claim of reach also said whether its sender might go short-handed when it was last a clerk. A clerk with no word of its own on its disk took that from a third of any committee. The test then passed, the tape still waited if the absent clerk ran 0.4.0, and the seeded and exhaustive tests of the tape passed. It was left out because it adds a field to the wire, and no tester had tried it on real daemons or with mixed releases.
+On wire 4 it is not fixed, and `clerks_that_were_named_while_one_was_down_go_short_handed` in `crates/node` is expected to fail.
+
+A fix for wire 4 was built, and it worked in virtual time. A claim of reach also said whether its sender might go short-handed when it was last a clerk. A clerk with no word of its own on its disk took that from a third of any committee. The test then passed, the tape still waited if the absent clerk ran 0.4.0, and the seeded and exhaustive tests of the tape passed. It was left out because it adds a field to the wire, and no tester had tried it on real daemons or with mixed releases.

@@ -1,13 +1,20 @@
 //! What clerks say to each other.
 
 use bytes::Bytes;
+use evencast_batch::batch::BATCH_OVERHEAD_BYTES;
 use evencast_tape::slot::Slot;
-use evencast_tape::{Doubt, Entry, Report, Row, RowName, Short, decode, encode};
+use evencast_tape::{Doubt, Entry, MOST_SHORT_ROWS, Report, Row, RowName, Short, at_most, decode, encode};
 use evencast_types::Sequence;
 use serde::{Deserialize, Serialize};
 
 use crate::clerk::Condition;
 use crate::engine::{Channel, SignedVote};
+
+/// The most rows in one request.
+pub const MOST_WANTED: usize = 512;
+/// An answer gets no further batch once it has so many bytes.
+pub const MOST_ANSWER_BYTES: usize = 512 << 10;
+const MOST_BATCHES: usize = MOST_ANSWER_BYTES / BATCH_OVERHEAD_BYTES + 1;
 
 /// One committee's time in office. Each has an engine of its own.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -37,18 +44,18 @@ pub enum Message {
     /// A leader lacks the receiver's reports from this slot on.
     WantReports(Slot),
     /// Each row's batch, and its ancestors that end after the sequence number.
-    WantBatches(Vec<(Row, Sequence)>),
+    WantBatches(#[serde(deserialize_with = "at_most::<_, _, MOST_WANTED>")] Vec<(Row, Sequence)>),
     /// Each comes before its ancestors.
-    Batches(Vec<Bytes>),
+    Batches(#[serde(deserialize_with = "at_most::<_, _, MOST_BATCHES>")] Vec<Bytes>),
     Engine(Office, Channel, Bytes),
     /// Only wire 5 has this and the rest. It is a report or a proposal, with a number that its writer has drawn.
     Short(u32, Short),
     /// The batches with these names.
-    WantNamed(Vec<RowName>),
+    WantNamed(#[serde(deserialize_with = "at_most::<_, _, MOST_WANTED>")] Vec<RowName>),
     /// The receiver's short message with that number could not be made out.
     Doubt(u32, Doubt),
     /// The answer to that.
-    Rows(u32, Vec<(usize, Entry)>),
+    Rows(u32, #[serde(deserialize_with = "at_most::<_, _, MOST_SHORT_ROWS>")] Vec<(usize, Entry)>),
     /// It goes with each hello.
     Condition(Condition),
 }

@@ -12,9 +12,18 @@ use crate::{Bench, Bundle, Report, Row, Sighting};
 /// What is kept of one other clerk's reports. The earliest stay, and the rest are asked for again.
 const MOST_REPORTS: usize = 1024;
 const MOST_ROWS: usize = 1 << 18;
-/// An honest report may have so many more rows than twice the median, and so many more that few others name.
+/// An honest report may have so many more rows than twice another's, and so many more that few others name.
 const SIZE_SLACK: usize = 256;
 const LONE_SLACK: usize = 32;
+/// And so many more for each row that would not be on time without it.
+const ROWS_PER_WITNESSED: usize = 16;
+
+/// How many of a slot's rows a third of the clerks call on time, and how many more could yet get that many.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Witnesses {
+    pub on_time: usize,
+    pub doubtful: usize,
+}
 
 /// One clerk's reports, by slot.
 #[derive(Clone, Debug, Default)]
@@ -119,13 +128,13 @@ impl Tray {
         all.filter(|it| it.from(slot).next().is_some()).count() >= bench.quorum()
     }
 
-    /// The fewest further reports that could make one more row of `slot` on time, if any is short of a third. A row that
-    /// no report of a quorum names cannot get that many from the rest.
-    pub fn lacking_reports(&self, bench: &Bench, own: &Series, slot: Slot) -> Option<usize> {
+    /// How the rows of `slot` stand, if so many clerks are `unheard` on it.
+    pub fn witnesses(&self, bench: &Bench, own: &Series, slot: Slot, unheard: usize) -> Witnesses {
         let all = bench.ids().filter_map(|id| self.0.get(&id)).chain([own]);
         let named = count(all.filter_map(|it| it.reports.get(&slot)).map(|it| &it.sighting.on_time[..]));
-        let votes = named.iter().map(|it| it.1);
-        votes.filter(|&it| it < bench.third()).max().map(|it| bench.third() - it)
+        let rows_with = |votes: usize| named.iter().filter(|it| it.1 >= votes).count();
+        let on_time = rows_with(bench.third());
+        Witnesses { on_time, doubtful: rows_with(bench.third().saturating_sub(unheard)) - on_time }
     }
 
     /// Bundles for as many slots from `first` on as have a quorum, up to the `most` or a full proposal. A report that is far larger than
@@ -178,17 +187,33 @@ fn count_shared(rows: &[Row], counted: &[(&Row, usize)]) -> usize {
     rows.iter().filter(is_shared).count()
 }
 
-/// Drops the reports whose cost is over twice the median and the slack, as far as the quorum can spare them. None if it
-/// cannot spare them all, unless it `is_pressed`.
+/// Drops the reports whose cost is over the slack and twice that of an honest one, as far as the quorum can spare them.
+/// None if it cannot spare them all, unless it `is_pressed`.
+///
+/// After an outage only a third may have seen anything, and their orders need every one of those reports. So the measure
+/// is the median, or the witness that is a third from the top, and a report is allowed more for each row that needs it.
 fn drop_outliers(
+    bench: &Bench,
     reports: &mut Vec<(usize, &Report)>,
     costs: &[usize],
-    (quorum, slack): (usize, usize),
+    slack: usize,
     is_pressed: bool,
 ) -> Option<()> {
     let mut ranked = Vec::from_iter(costs.iter().copied().zip(reports.drain(..)));
     ranked.sort_by_key(|it| it.0);
-    let (needed, usual) = (ranked[quorum - 1].0, 2 * ranked[ranked.len() / 2].0 + slack);
+    let mut witnesses = ranked.iter().rev().filter(|it| !it.1.1.sighting.on_time.is_empty());
+    let witnessed = witnesses.nth(bench.third() - 1).map_or(0, |it| it.0);
+    let usual = 2 * ranked[ranked.len() / 2].0.max(witnessed) + slack;
+    let plain = ranked.partition_point(|it| it.0 <= usual);
+    if let (plain, outliers @ [_, ..]) = ranked.split_at_mut(plain) {
+        let mut needy = count(plain.iter().map(|it| &it.1.1.sighting.on_time[..]));
+        needy.retain(|it| it.1 < bench.third() && it.1 + outliers.len() >= bench.third());
+        for (cost, (_, report)) in outliers {
+            *cost = cost.saturating_sub(ROWS_PER_WITNESSED * count_shared(&report.sighting.on_time, &needy));
+        }
+        ranked.sort_by_key(|it| it.0);
+    }
+    let needed = ranked[bench.quorum() - 1].0;
     reports.extend(ranked.into_iter().filter(|it| it.0 <= usual.max(needed)).map(|it| it.1));
     (needed <= usual || is_pressed).then_some(())
 }
@@ -196,9 +221,9 @@ fn drop_outliers(
 fn choose(bench: &Bench, mut reports: Vec<(usize, &Report)>, is_pressed: bool) -> Option<Bundle> {
     reports.get(bench.quorum() - 1)?;
     let sizes = Vec::from_iter(reports.iter().map(|it| it.1.sighting.rows()));
-    drop_outliers(&mut reports, &sizes, (bench.quorum(), SIZE_SLACK), is_pressed)?;
+    drop_outliers(bench, &mut reports, &sizes, SIZE_SLACK, is_pressed)?;
     let lone = lone_rows(bench, &reports);
-    drop_outliers(&mut reports, &lone, (bench.quorum(), LONE_SLACK), is_pressed)?;
+    drop_outliers(bench, &mut reports, &lone, LONE_SLACK, is_pressed)?;
     // A report for an early slot only cuts the block short if it is empty, or if too few clerks speak of that time for any
     // row to count. So it goes if the quorum can spare it.
     reports.sort_by_key(|it| std::cmp::Reverse(it.1.sighting.slot));

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::Bytes;
 use evencast_clerk::Input;
 use evencast_proto::batch::{Batch, Draft, Header, Place};
 use evencast_types::{NodeId, OrderId, Sequence};
@@ -41,6 +42,11 @@ impl Venue {
         let batch = draft.sign::<Switched>(header, &self.signers.key(publisher), self.roster().name());
         self.record.forged.insert(batch.hash(), publisher);
         batch
+    }
+
+    /// The note reaches that host in the next millisecond.
+    pub fn inject(&mut self, at: usize, from: NodeId, bytes: Bytes) {
+        self.post(at, self.now + 1, Event::Input(Input::Note { from, bytes }));
     }
 
     /// The end of the member's own chain.

@@ -37,8 +37,9 @@ struct Listener {
 pub struct Reports {
     pub own: Series,
     pub tray: Tray,
-    /// The last term in which this clerk waited for more than a quorum's, and did not get them.
-    pub waited_in_vain: Option<u64>,
+    /// The last term in which this clerk waited for more than a quorum's and gained nothing, with a few of a slot's rows
+    /// at stake, and with most.
+    pub waited_in_vain: [Option<u64>; 2],
     listeners: BTreeMap<NodeId, Listener>,
 }
 

@@ -11,26 +11,26 @@ use evencast_batch::Suite;
 use evencast_batch::batch::Header;
 use evencast_tape::slot::{self, Slot};
 use evencast_tape::{
-    Cut, Doubt, Entry, Guess, Hash, Meaning, Proposal, Report, Row, RowIndex, RowName, Series, Short, Whole,
-    encode,
+    Cut, Doubt, Entry, Guess, Hash, MOST_REPORTED_ROWS, Meaning, Proposal, Report, Row, RowIndex, RowName,
+    Series, Short, Whole, encode, most_rows,
 };
 use evencast_types::{Instant, NodeId, Now};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
+use super::gate::{Errand, price};
 use super::reports::MANY_CLERKS;
-use super::shelf::MOST_WANTED;
 use super::{Clerk, FETCH_EVERY};
 use crate::engine::read_ballot;
 use crate::link::SILENCE;
-use crate::message::Message;
+use crate::message::{MOST_WANTED, Message};
 use crate::store::Disk;
 
 /// The most rows, and messages, that are kept of those sent, and of each peer's that are not yet made out.
 const MOST_ROWS: usize = 1 << 18;
 const MOST_MESSAGES: usize = 256;
-/// Of each peer's reports that have not been looked at. An honest page has 2 MB at most.
-const MOST_UNOPENED_BYTES: usize = 4 << 20;
+/// Of each peer's messages that have not been opened, and again of those that have. An honest page has 3 MB at most.
+const MOST_UNREAD_BYTES: usize = 4 << 20;
 const MOST_SENT_BEFORE: usize = 4096;
 /// A backlog of reports must not keep a clerk from its votes and its answers.
 const REPORTS_PER_TURN: usize = 96;
@@ -72,6 +72,8 @@ struct Unopened {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
     New,
+    /// It waits for this clerk's own node to read the batches.
+    Unread,
     /// It waits for batches until then.
     Fetching(Instant),
     /// It waits for the writer's answer until then.
@@ -82,6 +84,7 @@ enum Stage {
 struct Waiting {
     from: NodeId,
     id: u32,
+    bytes: usize,
     guess: Guess,
     stage: Stage,
 }
@@ -227,7 +230,7 @@ impl Shorthand {
         let mut counts = [[0; 3]; 2];
         for it in &self.waiting {
             let stage = match it.stage {
-                Stage::New | Stage::Corrected => 0,
+                Stage::New | Stage::Unread | Stage::Corrected => 0,
                 Stage::Fetching(_) => 1,
                 Stage::Doubted(_) => 2,
             };
@@ -240,7 +243,7 @@ impl Shorthand {
     pub fn next_timer(&self, now: Instant) -> Instant {
         let times = self.waiting.iter().map(|it| match it.stage {
             Stage::Fetching(until) | Stage::Doubted(until) => until,
-            Stage::New | Stage::Corrected => now + FETCH_EVERY,
+            Stage::New | Stage::Unread | Stage::Corrected => now + FETCH_EVERY,
         });
         times.fold(if self.has_more { now } else { Instant::NEVER }, Instant::min)
     }
@@ -251,13 +254,15 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
         if self.is_passed(&short) {
             return;
         }
-        let Some(slot) = short.slot().filter(|_| short.ballot().is_none()) else {
-            return self.open_short(from, id, short, now);
+        let (slot, bytes) = (short.report().map(|it| it.sighting.slot), encode(&short).len());
+        let unopened = Unopened { id, short, bytes };
+        let Some(slot) = slot else {
+            return self.open_short(from, unopened, now);
         };
         let own = self.shorthand.unopened.entry(from).or_default();
-        own.insert(slot, Unopened { id, bytes: encode(&short).len(), short });
+        own.insert(slot, unopened);
         let mut bytes: usize = own.values().map(|it| it.bytes).sum();
-        while own.len() > MOST_MESSAGES || bytes > MOST_UNOPENED_BYTES {
+        while own.len() > MOST_MESSAGES || bytes > MOST_UNREAD_BYTES {
             bytes -= own.pop_last().map_or(0, |it| it.1.bytes);
         }
     }
@@ -293,15 +298,14 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
         self.shorthand.has_more = due.len() > REPORTS_PER_TURN;
         for (slot, from) in due.into_iter().take(REPORTS_PER_TURN) {
             if self.gate.is_open(from, now.mono)
-                && let Some(Unopened { id, short, .. }) =
-                    self.shorthand.unopened.get_mut(&from).and_then(|it| it.remove(&slot))
+                && let Some(unopened) = self.shorthand.unopened.get_mut(&from).and_then(|it| it.remove(&slot))
             {
-                self.open_short(from, id, short, now);
+                self.open_short(from, unopened, now);
             }
         }
     }
 
-    fn open_short(&mut self, from: NodeId, id: u32, short: Short, now: Now) {
+    fn open_short(&mut self, from: NodeId, Unopened { id, short, bytes }: Unopened, now: Now) {
         // A message may come twice, and its writer answers only one doubt.
         let is_known = |it: &Report| self.reports.tray.of(from).is_some_and(|all| all.has_signed(it));
         if short.report().is_some_and(is_known)
@@ -309,11 +313,14 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
         {
             return;
         }
-        let Some(guess) = Guess::new(short) else { return self.gate.penalize(from, now.mono) };
-        self.gate.charge_rows(from, guess.rows(), now.mono);
+        let most_reported = self.bench.as_ref().map_or(MOST_REPORTED_ROWS, most_rows);
+        let factor = if short.ballot().is_some() { self.proposals_factor(from, now.mono) } else { 1 };
+        let Some(guess) = Guess::new(short, most_reported) else { return self.gate.penalize(from, now.mono) };
+        self.gate.charge(from, price::ROW * guess.weight() as u32 * factor, now.mono);
         let own = || self.shorthand.waiting.iter().filter(|it| it.from == from);
-        if own().count() < MOST_MESSAGES && own().map(|it| it.guess.rows()).sum::<usize>() < MOST_ROWS {
-            self.shorthand.waiting.push(Waiting { from, id, guess, stage: Stage::New });
+        let (rows, all_bytes) = own().fold((0, 0), |sum, it| (sum.0 + it.guess.rows(), sum.1 + it.bytes));
+        if own().count() < MOST_MESSAGES && rows < MOST_ROWS && all_bytes < MOST_UNREAD_BYTES {
+            self.shorthand.waiting.push(Waiting { from, id, bytes, guess, stage: Stage::New });
         }
     }
 
@@ -332,7 +339,25 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
 
     /// False once it is done with.
     fn read_short(&mut self, waiting: &mut Waiting, now: Now) -> bool {
-        let Waiting { from, id, ref mut guess, stage } = *waiting;
+        let Waiting { from, id, ref mut guess, stage, .. } = *waiting;
+        let errand = match guess.short.ballot() {
+            Some(_) => Errand::LookingForProposals,
+            None => Errand::LookingForReports,
+        };
+        // The price of its rows covers one look in each stage.
+        let only_waits = match stage {
+            Stage::New | Stage::Corrected => false,
+            Stage::Unread => true,
+            Stage::Fetching(until) | Stage::Doubted(until) => now.mono < until,
+        };
+        if only_waits {
+            if !self.gate.allows(from, errand, now.mono) {
+                return true;
+            }
+            let looks =
+                guess.lacking().map(|it| price::LOOKS[usize::from(matches!(it, RowName::Printed { .. }))]);
+            self.gate.charge_errand(from, errand, looks.sum(), now.mono);
+        }
         let lacked = guess.lacking().len();
         if let (None, Some(slot), Some(earlier)) =
             (guess.short.ballot(), guess.short.slot(), self.reports.tray.of(from))
@@ -359,18 +384,27 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
                 self.gate.penalize(from, now.mono);
                 return false;
             }
-            Stage::Doubted(until) => return now.mono < until,
-            Stage::New if lacking > 0 && guess.short.slot().is_some_and(|it| unread.contains(&it)) => stage,
-            Stage::New if (1..=MOST_WANTED).contains(&lacking) && !lacks_late_row() => {
+            Stage::Doubted(until) if now.mono < until => stage,
+            Stage::Doubted(_) => {
+                self.gate.charge(from, price::ROW * guess.rows() as u32 * price::UNANSWERED, now.mono);
+                return false;
+            }
+            Stage::New | Stage::Unread
+                if lacking > 0 && guess.short.slot().is_some_and(|it| unread.contains(&it)) =>
+            {
+                Stage::Unread
+            }
+            Stage::New | Stage::Unread if (1..=MOST_WANTED).contains(&lacking) && !lacks_late_row() => {
                 Stage::Fetching(self.fetch_named(from, guess, now.mono))
             }
             Stage::Fetching(until) if lacking > 0 && now.mono < until => {
                 if guess.lacking().any(|it| !self.shorthand.asks.contains_key(&key_of(it))) {
+                    self.gate.charge_errand(from, errand, price::ROW * guess.weight() as u32, now.mono);
                     self.fetch_named(from, guess, now.mono);
                 }
                 stage
             }
-            Stage::New | Stage::Fetching(_) => {
+            Stage::New | Stage::Unread | Stage::Fetching(_) => {
                 let doubt = guess.doubt(self.shorthand.rng.random());
                 self.links.send(from, Message::Doubt(id, doubt).encode(), now.mono);
                 Stage::Doubted(now.mono + SILENCE * self.tempo.stretch())

@@ -83,11 +83,12 @@ struct Peer {
     acks: Vec<Bytes>,
     unfinished: BTreeMap<u32, Unfinished>,
     unfinished_bytes: usize,
+    next_sweep: Instant,
 }
 
 pub struct Links {
     peers: BTreeMap<NodeId, Peer>,
-    /// Drawn at each start, so that this run's numbers are not taken for the last one's.
+    /// Drawn at each start, and moved on for each new peer, so that its numbers are not taken for earlier ones.
     first_number: u32,
     step: (Instant, usize),
 }
@@ -100,17 +101,20 @@ impl Links {
     pub fn set_peers(&mut self, ids: &[NodeId]) {
         self.peers.retain(|id, _| ids.contains(id));
         for &id in ids {
-            let first = self.first_number;
-            self.peers.entry(id).or_insert_with(|| Peer {
-                next_number: first,
-                next_id: first,
-                ..Peer::default()
+            self.peers.entry(id).or_insert_with(|| {
+                let first = self.first_number;
+                self.first_number = first.wrapping_add(SAME_RUN * 2);
+                Peer { next_number: first, next_id: first, ..Peer::default() }
             });
         }
     }
 
     pub fn peers(&self) -> impl Iterator<Item = NodeId> {
         self.peers.keys().copied()
+    }
+
+    pub fn has_peer(&self, id: NodeId) -> bool {
+        self.peers.contains_key(&id)
     }
 
     pub fn is_live(&self, id: NodeId, now: Instant) -> bool {
@@ -179,16 +183,7 @@ impl Links {
         if !note.is_empty() {
             peer.note_received(number, now);
         }
-        let mut messages = Vec::new();
-        while note.len() >= PIECE_HEAD_BYTES {
-            let (id, index, count) = (note.get_u32_le(), note.get_u16_le(), note.get_u16_le());
-            let length = usize::from(note.get_u16_le());
-            if length > note.len() || index >= count {
-                break;
-            }
-            messages.extend(peer.add_piece(id, (index, count), note.split_to(length), now));
-        }
-        messages
+        pieces(note).filter_map(|(id, place, piece)| peer.add_piece(id, place, piece, now)).collect()
     }
 
     /// Sends what is due, and returns when to call again.
@@ -315,9 +310,10 @@ impl Peer {
         let (ahead, behind) = (number.wrapping_sub(highest), highest.wrapping_sub(number));
         self.received = if ahead < SAME_RUN {
             (number, map.checked_shl(ahead).unwrap_or(0) | 1)
-        } else if behind < SAME_RUN && map != 0 {
-            (highest, map | 1u64.checked_shl(behind).unwrap_or(0))
+        } else if behind < u64::BITS && map != 0 {
+            (highest, map | 1 << behind)
         } else {
+            // It may be from a new run. If it was only overtaken, the next note puts that right.
             (number, 1)
         };
         self.unacknowledged += 1;
@@ -338,10 +334,13 @@ impl Peer {
         if count == 1 {
             return Some(piece);
         }
-        if !self.unfinished.contains_key(&id) || self.unfinished_bytes > MOST_BYTES {
-            let is_over = self.unfinished_bytes > MOST_BYTES || self.unfinished.len() > WINDOW;
-            self.unfinished.retain(|_, it| !is_over && now < it.touched + SILENCE * 2);
+        if now >= self.next_sweep {
+            self.next_sweep = now + SILENCE / 5;
+            self.unfinished.retain(|_, it| now < it.touched + SILENCE * 2);
             self.unfinished_bytes = self.unfinished.values().map(|it| it.pieces.len() * PIECE_BYTES).sum();
+        }
+        if self.unfinished_bytes > MOST_BYTES || self.unfinished.len() > WINDOW {
+            (self.unfinished, self.unfinished_bytes) = Default::default();
         }
         let message =
             self.unfinished.entry(id).or_insert(Unfinished { pieces: BTreeMap::new(), touched: now });
@@ -356,6 +355,22 @@ impl Peer {
         self.unfinished_bytes -= pieces.len() * PIECE_BYTES;
         Some(pieces.concat().into())
     }
+}
+
+/// How many pieces a note has.
+pub fn count_pieces(note: &Bytes) -> usize {
+    pieces(note.slice(HEAD_BYTES.min(note.len())..)).count()
+}
+
+/// Each piece with its message's id, its index and their count, up to the first that no honest clerk would send.
+fn pieces(mut rest: Bytes) -> impl Iterator<Item = (u32, (u16, u16), Bytes)> {
+    std::iter::from_fn(move || {
+        let mut head = (rest.len() >= PIECE_HEAD_BYTES).then(|| rest.split_to(PIECE_HEAD_BYTES))?;
+        let (id, index, count) = (head.get_u32_le(), head.get_u16_le(), head.get_u16_le());
+        let length = usize::from(head.get_u16_le());
+        let is_sound = index < count && length <= rest.len() && (index + 1 == count || length == PIECE_BYTES);
+        is_sound.then(|| (id, (index, count), rest.split_to(length)))
+    })
 }
 
 /// Adds as many of the queue's next pieces as fit. Returns the size of the messages that this finished.

@@ -138,3 +138,15 @@ fn a_clerk_whose_turns_are_long_sends_as_much_as_one_whose_turns_are_short() {
     };
     assert_eq!([1, 40].map(sent_with_turns_of), [12_000; 2]);
 }
+
+#[test]
+fn a_new_run_is_acknowledged_though_its_numbers_are_a_little_behind_the_last_ones() {
+    let mut pair = Pair::new();
+    pair.ends[0] = end(u32::MAX - 100_000);
+    pair.ends[1].knock(PEER, Bytes::new());
+    pair.run(200, 0.0);
+    let before = pair.sent;
+    pair.send(&message(10));
+    pair.run(2000, 0.0);
+    assert_eq!(pair.sent - before, 1);
+}

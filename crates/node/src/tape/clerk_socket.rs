@@ -25,6 +25,8 @@ struct Ends {
     inbox: Inbox,
     /// All that came before then has been read.
     emptied: WallTime,
+    /// Notes from anybody else are dropped. They are in rising order.
+    clerks: Vec<NodeId>,
 }
 
 pub(super) struct ClerkSocket {
@@ -43,7 +45,7 @@ impl ClerkSocket {
         let channel = core.take_clerk_channel().expect("a node opens one such socket");
         let inbox = Inbox::new(DATAGRAMS_PER_READ, MAX_DATAGRAM_BYTES + 1);
         let (is_spoken, bytes_received, bytes_sent) = Default::default();
-        let ends = Mutex::new(Ends { channel, inbox, emptied: WallTime::ZERO });
+        let ends = Mutex::new(Ends { channel, inbox, emptied: WallTime::ZERO, clerks: Vec::new() });
         Ok(Self { socket, ends, is_spoken, bytes_received, bytes_sent })
     }
 
@@ -61,6 +63,12 @@ impl ClerkSocket {
         }
     }
 
+    pub fn set_clerks(&self, rising: impl Iterator<Item = NodeId>) {
+        let clerks = &mut self.ends().clerks;
+        clerks.clear();
+        clerks.extend(rising);
+    }
+
     pub fn dropped(&self) -> u32 {
         self.socket.dropped().unwrap_or(0)
     }
@@ -71,7 +79,7 @@ impl ClerkSocket {
 
     /// Gives `take` the inputs of each read. Returns the time before which all has been given, and whether more waits.
     pub fn read(&self, clocks: &Clocks, mut take: impl FnMut(&mut Vec<Input>)) -> (WallTime, bool) {
-        let (Ends { channel, inbox, emptied }, mut inputs) = (&mut *self.ends(), Vec::new());
+        let (Ends { channel, inbox, emptied, clerks }, mut inputs) = (&mut *self.ends(), Vec::new());
         for _ in 0..MOST_READS {
             let began = clock::now();
             let _ = self.socket.receive(inbox);
@@ -84,7 +92,7 @@ impl ClerkSocket {
                         let instant = WallTime::from_nanos(instant_ns);
                         inputs.push(Input::Notice { publisher: envelope.from, instant, seal, arrived });
                     }
-                    Some(Frame::Clerk { note }) => {
+                    Some(Frame::Clerk { note }) if clerks.binary_search(&envelope.from).is_ok() => {
                         self.bytes_received.fetch_add(note.len() as u64, Ordering::Relaxed);
                         inputs.push(Input::Note { from: envelope.from, bytes: Bytes::copy_from_slice(note) });
                     }

@@ -14,13 +14,12 @@ use evencast_sys::host::{WakeFd, clock, lower_priority, wait_readable};
 use evencast_types::{Instant, WallTime};
 
 use super::SharedWithTape;
+use super::clerk_inbox::ClerkInbox;
 use super::clerk_sender::ClerkSender;
 use super::clerk_socket::ClerkSocket;
 use super::machine::Clerk;
 use crate::clocks::Clocks;
 
-/// Notes and notices that find so many inputs waiting are dropped.
-const MOST_WAITING: usize = 1 << 17;
 /// Beside a busy timed path, the clerk then gets a quarter of a core that they share.
 const NICENESS: i32 = 5;
 /// However long a turn has taken. A clerk that is short of a core would otherwise take one turn after another.
@@ -33,7 +32,7 @@ struct Shared {
     socket: Arc<ClerkSocket>,
     sender: ClerkSender,
     clocks: Clocks,
-    inputs: Mutex<Vec<Input>>,
+    inputs: Mutex<ClerkInbox>,
     status: Mutex<Status>,
     /// The thread has been rung since its last turn began.
     is_rung: AtomicBool,
@@ -129,10 +128,9 @@ impl Drop for ClerkThread {
 impl Shared {
     fn add(&self, new: impl IntoIterator<Item = Input>) {
         let mut inputs = lock(&self.inputs);
-        let has_room = inputs.len() < MOST_WAITING;
-        inputs.extend(
-            new.into_iter().filter(|it| has_room || !matches!(it, Input::Note { .. } | Input::Notice { .. })),
-        );
+        for input in new {
+            inputs.add(input);
+        }
     }
 
     fn ring(&self) {
@@ -181,10 +179,11 @@ impl Shared {
             // The clocks are read first, so that a report covers all that had come by its time.
             let now = self.clocks.read();
             self.read_log();
+            self.socket.set_clerks(clerk.peers());
             // The relief adds what it reads before it lets the socket go, so nothing that is older stays behind.
             let mut datagrams = Vec::new();
             let (emptied, has_more) = self.socket.read(&self.clocks, |read| datagrams.append(read));
-            std::mem::swap(&mut inputs, &mut lock(&self.inputs));
+            lock(&self.inputs).take(&mut inputs);
             clerk.read_ahead(&datagrams);
             clerk.read_ahead(&inputs);
             for input in datagrams.into_iter().chain(inputs.drain(..)) {

@@ -3,6 +3,7 @@
 mod at_hand;
 mod canvass;
 mod clerk_feed;
+mod clerk_inbox;
 mod clerk_sender;
 mod clerk_socket;
 mod clerk_thread;

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use evencast_types::{NodeId, Now, Sequence};
+use evencast_types::{Instant, NodeId, Now, Sequence};
 
 use super::Core;
 use crate::admission::cost;
@@ -85,9 +85,16 @@ impl<S: Suite, L: Store> Core<S, L> {
             most.max(publisher.hold.way_to_quorum(each, &self.context, &publisher.planner));
     }
 
+    /// Call it whenever the driver has sent all that the core gave it. A node that has lately waited for a processor
+    /// between a batch's stamp and its notice holds its next batches that much longer, so that they keep their places.
+    pub fn handle_sent(&mut self, now: impl FnOnce() -> Instant) {
+        self.publisher.hold.handle_sent(now);
+    }
+
     /// Call it for every block, even an empty one. Batches that come while the log has no room must be fetched later.
     pub fn handle_final(&mut self, now: Now, news: &Final) {
         self.offers.handle_blocks(now.mono);
+        self.publisher.hold.forget_delays(now.mono);
         self.door.handle_blocks(now.mono);
         self.context.final_blocks = Some(news.blocks).filter(|&blocks| blocks > 0);
         self.tape.roster = self.tape.roster.max(news.roster);

@@ -21,6 +21,11 @@ const MOST_SERVED: Duration = Duration::from_millis(4);
 pub(crate) const BOOKING_SLACK: Duration = Duration::from_millis(3);
 /// Up to this many clerks, each gets a notice twice. So few cannot spare one that has lost it.
 const TWICE_UP_TO: usize = 10;
+/// So much of that slack is for the notice's way out of this host.
+const USUAL_DELAY: Duration = Duration::from_millis(1);
+/// The hold allows for the node's own delays up to this, and the allowance halves in this time.
+const LONGEST_DELAY: Duration = Duration::from_millis(100);
+const DELAYS_HALF_LIFE: Duration = Duration::from_secs(5);
 /// More than one turn of a driver can bring.
 const MOST_OWN_NOTICES: usize = 1024;
 
@@ -52,6 +57,10 @@ pub(crate) struct Hold {
     pub venue_reach: Option<Duration>,
     /// A credit errs low, and is only half a round trip, so it cannot stand for this.
     pub notice_delay: Duration,
+    /// The longest that a notice has lately taken from its batch's stamp to the socket, and when that last decayed.
+    own_delay: (Duration, Instant),
+    /// When the oldest notice that has not left was stamped.
+    unsent_since: Option<Instant>,
     /// For this node's own clerk.
     pub own_notices: VecDeque<(Now, Box<Notice>)>,
     /// The roster's clerks, and any others that the tape still has in office.
@@ -77,7 +86,22 @@ impl Hold {
     fn way_to_clerks(&self, context: &Context, planner: &Planner) -> Duration {
         let delays = self.clerks.iter().map(|&id| planner.audience.known_delay(id));
         // One way of a route can take nearly all of the longest round trip.
-        delays.fold(self.notice_delay.min(2 * context.roster.rules().max_delay), Duration::max)
+        let way = delays.fold(self.notice_delay.min(2 * context.roster.rules().max_delay), Duration::max);
+        way + self.own_delay.0.saturating_sub(USUAL_DELAY)
+    }
+
+    /// The notices so far have left the host.
+    pub fn handle_sent(&mut self, now: impl FnOnce() -> Instant) {
+        if let Some(stamped) = self.unsent_since.take() {
+            let now = now();
+            self.forget_delays(now);
+            self.own_delay.0 = self.own_delay.0.max((now - stamped).min(LONGEST_DELAY));
+        }
+    }
+
+    pub fn forget_delays(&mut self, now: Instant) {
+        let (worst, since) = self.own_delay;
+        self.own_delay = (worst.mul_f32(0.5f32.powf((now - since).div_duration_f32(DELAYS_HALF_LIFE))), now);
     }
 
     /// How much of the hold an order may serve before its batch closes: what neither notices nor copies need. An auction
@@ -172,6 +196,7 @@ impl Hold {
         if self.venue_reach.is_none() {
             return;
         }
+        self.unsent_since.get_or_insert(now.mono);
         let notice = Box::new(Notice::of(receipt));
         if self.clerks.contains(&context.me) && self.own_notices.len() < MOST_OWN_NOTICES {
             self.own_notices.push_back((now, notice.clone()));

@@ -173,6 +173,26 @@ fn a_notice_is_in_time_though_the_way_out_is_longer_than_its_credit() {
     assert!(notice.instant - arrived.wall >= ms(10));
 }
 
+/// Node 3 is so far from clerk 0 that its notices have nothing to spare.
+#[test]
+fn a_node_that_has_waited_for_a_processor_allows_for_that_in_its_hold_and_then_forgets_it() {
+    let mut net = holding();
+    let way_out = net.delay(3, 0) + ms(8);
+    net.core(3).set_notice_delay(way_out, &[]);
+    let mut hold_after = |delay: Duration, pause: Duration| {
+        let stamped = net.clock(3).mono;
+        net.submit(3, stamped.as_nanos().into(), b"buy").unwrap();
+        net.run(delay);
+        net.core(3).handle_sent(|| stamped + delay);
+        net.run(pause);
+        net.core(3).hold()
+    };
+    let usual = hold_after(ms(1), ms(400));
+    assert!((ms(25)..ms(30)).contains(&(hold_after(ms(30), ms(400)) - usual)));
+    hold_after(ms(1), ms(30_000));
+    assert_eq!(hold_after(ms(1), ms(400)), usual);
+}
+
 /// Node 3's hold, in ms, if clerks 0, 1 and 4 say that its notices take so many ms more than their credits.
 fn hold_ms(excess_ms: [Option<u64>; 3]) -> u128 {
     let mut net = holding();

@@ -4,9 +4,9 @@ use evencast_batch::crypto::Hash;
 use evencast_types::{NodeId, Sequence, WallTime};
 use serde::{Deserialize, Serialize};
 
+use super::Meaning;
 use super::gaps::{Gaps, Subset};
 use super::index::{Print, RowIndex, RowName, print_of};
-use super::{MOST_SHORT_ROWS, Meaning};
 use crate::slot::Slot;
 use crate::{Entry, Row};
 
@@ -80,10 +80,11 @@ impl Listing {
     pub fn read(
         &self,
         (slot, salt): (Slot, u64),
+        most_rows: usize,
         rows: &mut Vec<Entry>,
         unknown: &mut Vec<(usize, RowName)>,
     ) -> Option<()> {
-        let publishers = self.publishers.values(MOST_SHORT_ROWS - rows.len(), 1 << u16::BITS)?;
+        let publishers = self.publishers.values(most_rows - rows.len(), 1 << u16::BITS)?;
         let mut printed =
             self.printed.0.places(publishers.len())?.into_iter().zip(&self.printed.1).peekable();
         let mut whole = self.whole.0.places(publishers.len())?.into_iter().zip(&self.whole.1).peekable();

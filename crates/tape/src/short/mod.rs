@@ -12,14 +12,14 @@ mod round;
 use serde::{Deserialize, Serialize};
 
 use crate::slot::Slot;
-use crate::{Ballot, Cut, Entry, MOST_BLOCKS, Proposal, Report, Row, Sighting};
+use crate::{Ballot, Cut, Entry, Proposal, Report, Row, Sighting};
 use index::{Print, print_of};
 pub use index::{RowIndex, RowName};
 use listing::{Listing, Writer};
 use round::ShortRound;
 
 /// A message with more rows goes whole, so that a few bytes cannot cause much work.
-const MOST_SHORT_ROWS: usize = 1 << 16;
+pub const MOST_SHORT_ROWS: usize = 1 << 16;
 /// A batch that is late at one clerk may not have reached the leader yet. While a report has no more new late rows than
 /// this, they go whole, which spares the leader a round trip.
 const FEW_LATE_ROWS: usize = 64;
@@ -28,7 +28,7 @@ const FEW_LATE_ROWS: usize = 64;
 enum Form {
     /// The report has no rows. Those that are on time are listed first.
     Report(Report, Box<[Listing; 2]>),
-    Proposal(Ballot, Vec<ShortRound>),
+    Proposal(Ballot, #[serde(deserialize_with = "crate::proposal::rounds")] Vec<ShortRound>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,7 +52,9 @@ pub struct Meaning(Vec<Entry>);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Doubt {
     salt: u64,
+    #[serde(deserialize_with = "crate::at_most::<_, _, MOST_SHORT_ROWS>")]
     prints: Vec<Print>,
+    #[serde(deserialize_with = "crate::at_most::<_, _, MOST_SHORT_ROWS>")]
     lacking: Vec<usize>,
 }
 
@@ -101,9 +103,7 @@ impl Short {
     fn listings(&self) -> Vec<(Slot, &Listing)> {
         match &self.form {
             Form::Report(report, listings) => listings.iter().map(|it| (report.sighting.slot, it)).collect(),
-            Form::Proposal(_, rounds) => {
-                rounds.iter().take(MOST_BLOCKS).map(|it| (it.slot, &it.rows)).collect()
-            }
+            Form::Proposal(_, rounds) => rounds.iter().map(|it| (it.slot, &it.rows)).collect(),
         }
     }
 }
@@ -144,11 +144,12 @@ pub struct Guess {
 }
 
 impl Guess {
-    /// None if it is malformed.
-    pub fn new(short: Short) -> Option<Self> {
+    /// None if it is malformed, or is a report of over `most_reported` rows.
+    pub fn new(short: Short, most_reported: usize) -> Option<Self> {
+        let most_rows = if short.ballot().is_some() { MOST_SHORT_ROWS } else { most_reported };
         let (mut rows, mut ends, mut lacking) = (Vec::new(), Vec::new(), Vec::new());
         for (slot, listing) in short.listings() {
-            listing.read((slot, short.salt), &mut rows, &mut lacking)?;
+            listing.read((slot, short.salt), most_rows, &mut rows, &mut lacking)?;
             ends.push(rows.len());
         }
         Some(Self { short, rows, ends, lacking })
@@ -156,6 +157,16 @@ impl Guess {
 
     pub fn rows(&self) -> usize {
         self.rows.len()
+    }
+
+    /// What it costs to spell it out, in rows.
+    pub fn weight(&self) -> usize {
+        match &self.short.form {
+            Form::Report(..) => self.rows(),
+            Form::Proposal(_, rounds) => {
+                rounds.iter().zip(self.listed()).map(|(it, rows)| it.weight(rows.len())).sum()
+            }
+        }
     }
 
     /// Looks for the rows that it still lacks.

@@ -4,12 +4,16 @@ use evencast_batch::crypto::Hash;
 use evencast_types::{MAX_CLERKS, WallTime};
 use serde::{Deserialize, Serialize};
 
+use super::MOST_SHORT_ROWS;
 use super::gaps::Subset;
 use super::listing::{Listing, Writer};
 use crate::bundle::{Packed, Rows, bits_at, ones};
 use crate::proposal::Round;
 use crate::slot::Slot;
 use crate::{Block, Bundle, Cut, Entry, Row, Signature, Stance};
+
+/// So many reports that name a row take as long to spell out as the row does.
+const REPORTS_PER_ROW: usize = 128;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 enum ShortRows {
@@ -37,13 +41,29 @@ pub(super) struct ShortRound {
     taped: Subset,
     /// The entries whose time is the block's end, and the others whose time is not their batch's instant.
     at_end: Subset,
+    #[serde(deserialize_with = "crate::at_most::<_, _, MOST_SHORT_ROWS>")]
     retimed: Vec<(usize, WallTime)>,
     /// It has no entries.
     block: Block,
+    #[serde(deserialize_with = "crate::at_most::<_, _, MAX_CLERKS>")]
     reports: Vec<ShortPacked>,
 }
 
+impl AsRef<Block> for ShortRound {
+    fn as_ref(&self) -> &Block {
+        &self.block
+    }
+}
+
 impl ShortRound {
+    /// As [`super::Guess::weight`], if its listing has so many `rows`. Each report may name them all in one byte, and
+    /// take its stance from the one before.
+    pub fn weight(&self, rows: usize) -> usize {
+        let stances = self.reports.iter().filter_map(|it| it.stance.as_ref());
+        let inherited = stances.map(|it| it.inherited.len()).max().unwrap_or(0);
+        rows + self.reports.len() * (rows + 16 * inherited) / REPORTS_PER_ROW
+    }
+
     /// A row that is not in the block, nor in those that led to the `cut`, may be known to few clerks.
     pub fn of(round: &Round, cut: &Cut, writer: &mut Writer<'_>) -> Self {
         let (bundle, block) = (round.bundle(), &round.block);
@@ -105,7 +125,7 @@ impl ShortRound {
 
         let rows: Vec<Row> = self.named.places(rows.len())?.into_iter().map(|at| rows[at].row()).collect();
         let mut stance = None;
-        let reports = self.reports.iter().take(MAX_CLERKS).map(|report| {
+        let reports = self.reports.iter().map(|report| {
             stance = report.stance.as_ref().or(stance).filter(|it| it.is_sound());
             let named = match &report.rows {
                 ShortRows::Later(hash) => Rows::Later(*hash),

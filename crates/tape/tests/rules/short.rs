@@ -50,7 +50,7 @@ fn messages(batches: &[Batch], index: &RowIndex, dice: &mut Dice) -> [(Whole, (S
 }
 
 fn guess(short: &Short, index: &RowIndex) -> Guess {
-    let mut guess = Guess::new(decode(&encode(short)).unwrap()).unwrap();
+    let mut guess = Guess::new(decode(&encode(short)).unwrap(), MOST_REPORTED_ROWS).unwrap();
     guess.fill(index);
     guess
 }
@@ -99,7 +99,9 @@ fn a_mangled_message_never_passes_for_another_proposal() {
             let mut bytes = encode(&short);
             let at = dice.below(bytes.len() as u64) as usize;
             bytes[at] = dice.below(256) as u8;
-            let Some(mut guess) = decode(&bytes).and_then(Guess::new) else { continue };
+            let Some(mut guess) = decode(&bytes).and_then(|it| Guess::new(it, MOST_REPORTED_ROWS)) else {
+                continue;
+            };
             guess.fill(&index);
             guess.first_namers(&[0, 3, 6]);
             if let (Some(Whole::Proposal(read)), Whole::Proposal(real)) = (guess.whole(), &whole) {

@@ -78,3 +78,31 @@ fn so_do_those_that_only_a_third_had_on_time_of_whom_one_is_far() {
     assert_live(&mut venue, 1000);
     assert_eq!(late(&venue), 0);
 }
+
+/// 180.6. The three that stay differ by a few rows, and the reports of the four that return are small. A batch that
+/// one of the three has lost is late by right.
+#[test]
+fn so_do_those_of_a_busy_venue_whose_witnesses_lose_a_few_datagrams() {
+    for seed in 0..2 {
+        let delay_ms =
+            Box::new(|a: NodeId, b: NodeId| 2.0 + 20.0 * f64::from(a.0.min(7) % 7 + b.0.min(7) % 7) / 3.0);
+        let mut venue = warm(Venue::new(Plan { members: 1007, delay_ms, ..plan(seed, 7, 7) }));
+        venue.set_publishers((7..1007).map(|id| (NodeId(id), 1.0)));
+        venue.run(seed * 1500);
+        venue.orders_per_s = 8000.0;
+        venue.run(1000);
+        let (left, away) = (venue.now, [0, 1, 2, 6]);
+        for at in away {
+            venue.hosts[at].side = 1 + at as u8;
+        }
+        venue.run(3000);
+        for at in away {
+            venue.hosts[at].side = 0;
+        }
+        venue.orders_per_s = 100.0;
+        assert_live(&mut venue, 15_000);
+        let during = venue.record.batches.values().filter(|it| (left + 500..left + 2500).contains(&it.lands));
+        let (late, all) = (during.clone().filter(|it| it.is_late).count(), during.count());
+        assert!(late < all / 50, "{late} of {all} are late on seed {seed}");
+    }
+}

@@ -148,7 +148,22 @@ fn clerks_go_short_handed_only_if_no_member_would_refuse_their_blocks() {
 #[test]
 #[should_panic(expected = "open bug 110.1")]
 fn clerks_that_were_named_while_one_was_down_go_short_handed() {
+    assert!(go_short_handed_though_named_while_one_was_down(Venue::found(0, 4, AMPLE)), "open bug 110.1");
+}
+
+#[test]
+fn on_wire_5_they_do_whatever_any_member_says() {
     let mut venue = Venue::found(0, 4, AMPLE);
+    venue.enact(evencast_roster::Change::SetWire { wire: 5, from_block: 0 });
+    venue.run(1000);
+    for (_, process) in venue.running() {
+        // A claim of reach from release 0.4.0.
+        process.receive(venue.now(), Voice::Replica, NodeId(3), vec![6, 1].into());
+    }
+    assert!(go_short_handed_though_named_while_one_was_down(venue));
+}
+
+fn go_short_handed_though_named_while_one_was_down(mut venue: Venue) -> bool {
     venue.name_clerks(&[0, 1, 2, 3]);
     venue.run(5000);
     venue.hosts[3].process = None;
@@ -163,7 +178,7 @@ fn clerks_that_were_named_while_one_was_down_go_short_handed() {
     venue.revoke(2);
     venue.run(2000);
     let since = venue.now().wall;
-    assert!(venue.run_until(10, |it| it.have_all_traded(since)), "open bug 110.1");
+    venue.run_until(10, |it| it.have_all_traded(since))
 }
 
 #[test]
