@@ -16,3 +16,4 @@ A tester, a model, found it at 8faa7a69, on real daemons.
 | **Refuse all orders until the time is known** | Built. The empty disk's wait and its 5 s of patience are deleted. A start already needs a quorum, so it costs one round trip |
 
 **Tests.** Those in crates/node/src/tape/tests/time.rs, and `a_node_signs_no_opening_and_takes_no_order_while_it_does_not_know_the_time`.
+The first four failed without the fix. The tester's script now ends with the quote expired, and its control passes.
