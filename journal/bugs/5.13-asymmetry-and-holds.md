@@ -1,6 +1,6 @@
 # 5.13: asymmetric routes, skipped holds and the full load (a limit)
 
-**Found by** the project's own measurements, and listed by the reader of its records, a model. **Open.** No fix was built then, for the reasons below.
+**Found by** the project's own measurements, and listed by the reader of its records, a model. No fix was built then, for the reasons below.
 
 ## Asymmetric routes cost 46 to 160 ms without posts
 Take a sender and a router whose ways out and back take `a` and `b`. Now move `d` from the way back to the way out. Every round trip that the sender can time is the same, and so is every reply's TTL and address.

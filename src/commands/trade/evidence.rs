@@ -41,7 +41,7 @@ It needs no node. It exits with 0 if a key that may still sign has signed the ba
 the publisher's has. It exits with 3 if the key has ended: whoever holds an old key can still sign with it, and
 can give the batch any instant. For the proof of a block, the same three go by the clerks who signed it.
 
-A node keeps the rosters that it hears of in its data directory, and not in its venue file. So run this beside
+A venue file may lack the newest rosters, which a node always keeps in its data directory. So run this beside
 the node's config, name that with --config, or use a fresh file from `evencast venue export`.";
 
 #[derive(clap::Args)]

@@ -36,7 +36,7 @@ In a pipe, the last line needs its line end too, since its writer may have died.
 While the node is catching up, surveying, cut off or overloaded, orders wait for it
 in turn, until their timeout. Pass --expires-in for orders that go stale, or --fail-fast.
 
-Exit status: 0 if every order was published, 3 if the outcome of any is unknown,
+Exit status: 0 if every order came as far as --wait says, 3 if the outcome of any is unknown,
 and otherwise 1: something was refused, not sent, expired or fenced. A retry that
 cannot reach the node is unknown.";
 

@@ -97,7 +97,7 @@ class Restart:
 
 @dataclass(frozen=True)
 class Abandoned:
-    """The publisher lost its disk, and gave up its unconfirmed orders from `start` up to `end`."""
+    """These unconfirmed orders will never count: their publisher lost its disk, left or was barred."""
 
     publisher: int
     start: int

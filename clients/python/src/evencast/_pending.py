@@ -150,7 +150,7 @@ class Pending:
         return self.confirmed() if self._sequence is None else self._sequence
 
     def confirmed(self) -> int:
-        """Waits until it is on enough peers' disks to outlive the node's, and returns its number."""
+        """Waits until it is on the tape, and so outlives the node's disk, and returns its number."""
         while self._state is not DONE and not self.done():
             self._gates.append(gate := shut_gate())
             if not self.done():
