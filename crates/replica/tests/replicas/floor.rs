@@ -34,6 +34,10 @@ fn burst(venue: &mut Venue, run: impl Fn(&mut Venue, u32)) {
 fn a_backlog_outgrows_the_retention_for_90_s_even_across_a_start() {
     let mut venue = venue(3);
     burst(&mut venue, |it, seconds| it.run(seconds * SECOND));
+    // The files' own times are real ones, which a busy machine spreads out.
+    for path in files(&venue.path(2)) {
+        fs::File::open(path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    }
     venue.start(2);
     venue.run(87 * SECOND);
     for node in 0..3 {

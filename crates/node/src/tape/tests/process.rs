@@ -25,8 +25,8 @@ use crate::tape::keeper::Keeper;
 use crate::tape::machine::{Clerk, Machine};
 use crate::tape::{Input, MOST_FINALS, Setup, SharedWithTape, Voice};
 
-/// Short enough that a tape wraps within a round.
-const LEAST_AGE: Duration = Duration::from_secs(10);
+/// So that a tape wraps within a round, and no run depends on the real times of its files.
+const LEAST_AGE: Duration = Duration::ZERO;
 
 #[derive(Clone, Default)]
 struct Mailbox(Arc<Mutex<(Vec<ToClerk>, Status)>>);
