@@ -17,7 +17,7 @@
 
 The node uses the archive's `cut_back`, on the same three grounds: the roster alone, a later committee's certificate that does not follow, or a checkpoint that shows a restart to be revoked.
 
-**Why the node then starts afresh.** The core has taken the blocks for final. Its final heads only rise, and it keeps seams and closures. The API has outcomes and writers' facts from them. Teaching each of these to forget would add a path that runs once in a venue's life. A start already derives all of them from the disk, and the old remedy included one. So the node stops as for a signal and runs its program again in the same process, which needs no supervisor. A cut during a start needs none of that.
+**Why the node then starts afresh.** The core has taken the blocks for final. Its final heads only rise, and it keeps seams and closures. The API has outcomes and writers' facts from them. Teaching each of these to forget would add a path that runs once in a venue's life. A start already derives all of them from the disk, and the old remedy included one. So the node stops as for a signal and runs its program again in the same process, which needs no supervisor. It keeps its clients' listening sockets open meanwhile. At first it did not, and a tester's script that polled `status` was refused for 0.3 s. A cut during a start needs none of that.
 
 **At once, or only when the new tape is seen?** Waiting would leave the blocks in place while the signers may still change their minds. But a node that is ahead asks for a block that the new tape will not have for a long time, so it would see no such evidence, and the new clerks must cut in any case. It cuts at once.
 

@@ -206,6 +206,8 @@ fn running_nodes_set_given_up_blocks_aside_by_themselves_and_keep_the_rest() {
     venue.publish("b", "stands");
     let end = venue.status("a")["tape"].clone();
     venue.publish("b", "given-up");
+    // A second name for the socket still leads to the node only if it goes on listening throughout.
+    venue.shell("ln b.sock kept.sock");
     venue.ok(&format!("venue restart-tape {} {}", end["next"], end["hash"].as_str().unwrap()));
     for name in ["a", "b"] {
         let status = || venue.run(&format!("status --json --api unix:{name}.sock")).stdout;
@@ -214,7 +216,7 @@ fn running_nodes_set_given_up_blocks_aside_by_themselves_and_keep_the_rest() {
         wait_until(|| committee().is_some_and(|it| it > 0));
         venue.wait_until_healthy(name);
     }
-    venue.publish("b", "after");
+    venue.publish("kept", "after");
     // The order is still in its publisher's log, and so gets a new place.
     venue.wait_for_tape(&["a", "b"], &["stands", "given-up", "after"]);
     venue.shell("ls a/tape/given-up-by-roster-*/*.tape b/tape/given-up-by-roster-*/*.tape");

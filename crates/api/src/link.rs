@@ -120,6 +120,11 @@ impl Link {
         self.is_moved = is_moved;
     }
 
+    /// Has the server leave its listening sockets to the node's next run in this process.
+    pub fn keep_listeners(&self) {
+        self.shared.keeps_listeners.store(true, SeqCst);
+    }
+
     /// For the thread that appends to the tape, to call when it has.
     pub fn tape_bell(&self) -> impl Fn() + Send + 'static {
         let shared = Arc::clone(&self.shared);

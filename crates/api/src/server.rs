@@ -72,9 +72,11 @@ impl Server {
         wake_core: Box<dyn Fn() + Send>,
     ) -> Result<Self, StartError> {
         let poll = Poll::new()?;
-        let mut listeners = Vec::new();
+        let (mut listeners, mut inherited) = (Vec::new(), evencast_sys::host::inherit().into_iter());
         for endpoint in settings.listen {
-            let mut listener = Listener::bind(&endpoint, &settings.access)
+            let adopted = inherited.next().and_then(|it| Listener::adopt(it, &endpoint, &settings.access));
+            let mut listener = adopted
+                .map_or_else(|| Listener::bind(&endpoint, &settings.access), Ok)
                 .map_err(|error| StartError::Listen(endpoint, error))?;
             poll.registry().register(listener.source(), LISTENER, Interest::READABLE)?;
             listeners.push(listener);
@@ -169,6 +171,9 @@ impl Server {
             connection.take_turn(&mut self.context);
         }
         self.shared.subscribers.store(Arc::default());
+        if self.shared.keeps_listeners.load(SeqCst) {
+            self.listeners.drain(..).for_each(Listener::bequeath);
+        }
     }
 
     fn wait(&mut self, events: &mut Events, is_busy: bool) {

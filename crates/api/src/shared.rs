@@ -45,6 +45,8 @@ pub(crate) struct Shared {
     pub writer_facts: Arc<WriterFacts>,
     pub final_ends: Arc<FinalEnds>,
     pub is_stopping: AtomicBool,
+    /// The node stops only to start afresh in the same process.
+    pub keeps_listeners: AtomicBool,
     /// Set from a wake-up until the server has begun its next turn, so that more cost no system call.
     pub is_woken: AtomicBool,
     waker: mio::Waker,
@@ -67,6 +69,7 @@ impl Shared {
             roster,
             final_ends: Arc::default(),
             is_stopping: AtomicBool::default(),
+            keeps_listeners: AtomicBool::new(false),
             is_woken: AtomicBool::default(),
             waker,
         }

@@ -3,7 +3,7 @@
 use std::fs::{self, Permissions};
 use std::io::{self, Read, Write};
 use std::net::Shutdown;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::fs::{FileTypeExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -77,6 +77,32 @@ impl Listener {
                 fs::set_permissions(path, Permissions::from_mode(0o660))?;
                 Ok(listener)
             }
+        }
+    }
+
+    /// Takes up a socket from the node's last run, if it listens there.
+    pub fn adopt(socket: OwnedFd, endpoint: &Endpoint, access: &Access) -> Option<Self> {
+        if let Endpoint::Unix(path) = endpoint {
+            let listener = UnixListener::from(socket);
+            return (listener.local_addr().ok()?.as_pathname() == Some(path))
+                .then(|| Self::Unix(listener, path.clone()));
+        }
+        let listener = TcpListener::from(socket);
+        (listener.local_addr().ok() == endpoint.address()).then(|| match endpoint {
+            Endpoint::Tls { .. } => Self::Tls(listener, tls::config(access)),
+            _ => Self::Tcp(listener),
+        })
+    }
+
+    /// Leaves the socket, and its file, to the node's next run.
+    pub fn bequeath(self) {
+        let socket = match &self {
+            Self::Tcp(listener) | Self::Tls(listener, _) => listener.as_fd(),
+            Self::Unix(listener, _) => listener.as_fd(),
+        };
+        if let Ok(socket) = socket.try_clone_to_owned() {
+            evencast_sys::host::bequeath(socket);
+            std::mem::forget(self);
         }
     }
 

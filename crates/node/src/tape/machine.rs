@@ -86,6 +86,7 @@ impl Machine for Threads {
             self.shared.starts_again.store(true, Ordering::Release);
             self.shared.is_stopping.store(true, Ordering::Release);
             self.shared.waker.wake();
+            self.shared.chores_waker.wake();
         }
     }
 

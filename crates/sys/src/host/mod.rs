@@ -29,7 +29,7 @@ pub use neighbours::unresolved_neighbours;
 pub use placement::{Seat, allow_huge_pages, lower_priority};
 pub use probe::ProbeSocket;
 pub use raw::RawSocket;
-pub use relaunch::Launch;
+pub use relaunch::{Launch, bequeath, inherit};
 pub use routes::{Exit, NextHop, Routes, Uplink};
 pub use signals::{Request, Signals};
 pub use steering::Share;

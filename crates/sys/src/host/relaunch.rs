@@ -1,11 +1,38 @@
 //! Running this program afresh in the same process, so that whatever supervises it notices nothing.
 
 use std::io;
+use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
 use std::os::unix::process::CommandExt;
 use std::process::Command;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
 
+use nix::fcntl::{FcntlArg, FdFlag, fcntl};
 use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
 use nix::unistd::Pid;
+
+/// The process's id, and then each descriptor that its last run has left to this one.
+const VARIABLE: &str = "EVENCAST_LISTENERS";
+
+static BEQUEATHED: Mutex<Vec<OwnedFd>> = Mutex::new(Vec::new());
+
+/// Keeps a listening socket open for the next run, so that whoever connects meanwhile waits and is not refused.
+pub fn bequeath(listener: OwnedFd) {
+    BEQUEATHED.lock().expect("no thread panics with the lock").push(listener);
+}
+
+/// What the last run of this process has bequeathed, in that order. Only the first call gets any.
+pub fn inherit() -> Vec<OwnedFd> {
+    static IS_TAKEN: AtomicBool = AtomicBool::new(false);
+    let text = std::env::var(VARIABLE).unwrap_or_default();
+    let mut numbers = text.split(' ').map_while(|it| it.parse::<RawFd>().ok());
+    if numbers.next() != Some(Pid::this().as_raw()) || IS_TAKEN.swap(true, Ordering::Relaxed) {
+        return Vec::new();
+    }
+    // SAFETY: this very process has left them open across its `exec`, and they are taken once.
+    let listeners = numbers.map(|it| unsafe { OwnedFd::from_raw_fd(it) });
+    listeners.filter(|it| fcntl(it, FcntlArg::F_SETFD(FdFlag::FD_CLOEXEC)).is_ok()).collect()
+}
 
 /// The cores that the process was started on. A [`Seat`](super::Seat) takes one of them from most threads.
 pub struct Launch(Option<CpuSet>);
@@ -24,7 +51,11 @@ impl Launch {
         // An upgrade may have replaced the file.
         let program =
             std::env::current_exe().ok().filter(|it| it.exists()).unwrap_or("/proc/self/exe".into());
+        let listeners = BEQUEATHED.lock().expect("no thread panics with the lock");
+        let kept = listeners.iter().filter(|&it| fcntl(it, FcntlArg::F_SETFD(FdFlag::empty())).is_ok());
+        let numbers = std::iter::once(Pid::this().as_raw()).chain(kept.map(AsRawFd::as_raw_fd));
+        let numbers = Vec::from_iter(numbers.map(|it| it.to_string())).join(" ");
         let mut words = std::env::args_os();
-        Command::new(program).arg0(words.next().unwrap_or_default()).args(words).exec()
+        Command::new(program).arg0(words.next().unwrap_or_default()).args(words).env(VARIABLE, numbers).exec()
     }
 }
