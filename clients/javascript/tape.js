@@ -66,6 +66,8 @@ export class Tape {
         const block = await this.#read().catch((error) => this.#leave(error));
         if (block && !this.#isClosed) {
           [this.#next, this.#parent] = [block.number + 1, block.hash];
+          // The time was kept until now, since a node that lacks this block cannot say which it is.
+          this.#options.since_ns = undefined;
           this.#rejections.clear();
           yield block;
         }
@@ -77,8 +79,8 @@ export class Tape {
 
   async #open() {
     const { since_ns, prefixes } = this.#options;
-    const selection = select(prefixes, this.#next === undefined ? since_ns : undefined);
-    const requests = [...selection, JSON.stringify({ type: "tape", from: this.#next })];
+    const from = since_ns === undefined ? this.#next : undefined;
+    const requests = [...select(prefixes, since_ns), JSON.stringify({ type: "tape", from })];
     const link = (this.#link = new Link(this.#urls[this.#at], requests, this.#options));
     this.#next = Number((await this.#awaitMessage(link, "taping")).next);
     return link;

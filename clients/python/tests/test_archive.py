@@ -37,6 +37,9 @@ def test_an_engine_resumes_from_an_archive_as_from_a_node() -> None:
             short.greeting = frame(0x10, b"\1\0\1\0loopback") + frame(0x40, bytes(8)) + frame(0x42, first)
             with Tape([short.endpoint, archive], start=0, **reader) as tape:
                 assert next(iter(tape)).number == 0
+            # 181.13. A node that has retired the block of that time names block 0.
+            with Tape([short.endpoint, archive], since_ns=blocks[0].end_ns - 1, **reader) as tape:
+                assert next(iter(tape)) == blocks[0]
             with Tape([short.endpoint] * 2, start=0) as tape, pytest.raises(TooOld):
                 next(iter(tape))
         with venue.stream("read", address) as socket:

@@ -12,7 +12,7 @@ use evencast_client::{
 use evencast_replica::{Bookmark, ReadError, Reader, STOPPED_AFTER};
 use evencast_sys::host::clock;
 use evencast_tape::{Judge, Ledger, Placed};
-use evencast_types::{Instant, NodeId, Now, Roster, WriterName};
+use evencast_types::{Instant, NodeId, Now, Roster, WallTime, WriterName};
 
 use crate::context::Context;
 use crate::passages::{Form, Passage, Passages, piece_bytes, pieces};
@@ -163,8 +163,13 @@ impl Reading {
         if is_past { Urgency::Past } else { Urgency::Live }
     }
 
-    pub fn of_orders(self, Selection { since, prefixes }: Selection, roster: &Arc<ArcSwap<Roster>>) -> Self {
-        let seek = since.filter(|_| self.from.is_none()).map(Seek::new);
+    pub fn of_orders(
+        self,
+        Selection { since, prefixes }: Selection,
+        roster: &Arc<ArcSwap<Roster>>,
+        now: WallTime,
+    ) -> Self {
+        let seek = since.filter(|_| self.from.is_none()).map(|it| Seek::new(it, now));
         Self { roster: Some(Arc::clone(roster)), prefixes, seek, ..self }
     }
 
@@ -193,6 +198,7 @@ impl Reading {
             || !self.has_ended
                 && !self.is_held
                 && self.tape.is_open()
+                && self.seek.as_ref().is_none_or(|it| it.can_step(&self.tape))
                 && self.next.is_none_or(|next| self.tape.has_come(next))
     }
 

@@ -53,6 +53,8 @@ class Tape:
         self._nodes = Nodes(Target(endpoint, credential, silence_limit_s, ca_file), takes_archives=True)
         self._idle_beats = 0
         self._parent, self._is_closed = parent, False
+        # It is kept until the first block, since a node that lacks that block cannot say which it is.
+        self._since_ns = since_ns
         self._link: Connection | None
         self._link, self._next = self._nodes.connect(lambda it: self._begin(it, start, since_ns))
 
@@ -116,7 +118,7 @@ class Tape:
                     block = form(event)
                     self._nodes.handle_service()
                     # No call comes between these and the return, so no signal's handler can.
-                    self._next, self._parent = event.number + 1, event.hash
+                    self._next, self._parent, self._since_ns = event.number + 1, event.hash, None
                     link.messages = left
                     return block
                 if isinstance(event, Exception):
@@ -151,6 +153,8 @@ class Tape:
                     return Rejected("the node cannot read that block") if first is None else TooOld(
                         first
                     ), left
+                case Taping(first) if self._since_ns is not None:
+                    self._next = first
                 case Heartbeat():
                     self._idle_beats += 1
                 case _wire.Invalid():
@@ -192,6 +196,7 @@ class Tape:
                     raise
                 return None if self._is_closed else self._leave(link, error)
         elif connection := self._nodes.find(timeout_s):
-            connection.output += _wire.select(None, self._prefixes) + _wire.tape(self._next)
+            start = self._next if self._since_ns is None else None
+            connection.output += _wire.select(self._since_ns, self._prefixes) + _wire.tape(start)
             self._link = connection
         return None

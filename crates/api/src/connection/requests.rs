@@ -272,9 +272,11 @@ impl Connection {
             }
             (Incoming::Request(Request::Tape { from }), _) => {
                 let selection = std::mem::take(&mut self.selection);
-                self.read_tape(
-                    tape::Reading::new(&context.passages, from).of_orders(selection, &context.roster),
-                )
+                self.read_tape(tape::Reading::new(&context.passages, from).of_orders(
+                    selection,
+                    &context.roster,
+                    (context.venue_clock)().wall,
+                ))
             }
             (Incoming::Request(Request::Copy(wanted)), _) => {
                 self.read_tape(tape::Reading::copying(wanted, context))

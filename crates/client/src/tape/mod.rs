@@ -35,6 +35,7 @@ pub struct Tape {
     endpoints: Endpoints,
     next: u64,
     last_hash: Option<BlockHash>,
+    /// It keeps its time until the first block, since a node that lacks that block cannot say which it is.
     selection: Selection,
     /// What the node has said of the next part of a block.
     members: Option<Members>,
@@ -66,7 +67,10 @@ impl Tape {
                         endpoints,
                         next,
                         last_hash: None,
-                        selection: Selection { since: None, ..selection },
+                        selection: Selection {
+                            since: selection.since.filter(|_| from.is_none()),
+                            ..selection
+                        },
                         members: None,
                         begun: None,
                         idle_beats: 0,
@@ -102,7 +106,8 @@ impl Tape {
                 Some(connection) => connection.receive().await.and_then(|it| self.take(it)),
                 None => {
                     let (connection, _) = self.endpoints.find(Fitness::Unfit).await?;
-                    ask(self.connection.insert(connection), Some(self.next), &self.selection);
+                    let from = self.selection.since.is_none().then_some(self.next);
+                    ask(self.connection.insert(connection), from, &self.selection);
                     continue;
                 }
             };
@@ -122,6 +127,10 @@ impl Tape {
             Message::Tape(TapeMessage::Block(part)) => part,
             Message::Tape(TapeMessage::Members(members)) => {
                 self.members = Some(members);
+                return Ok(None);
+            }
+            Message::Tape(TapeMessage::Taping { next }) if self.selection.since.is_some() => {
+                self.next = next;
                 return Ok(None);
             }
             Message::Tape(TapeMessage::TooOld { first }) => return Err(Error::TooOld { first }),
@@ -155,7 +164,7 @@ impl Tape {
             self.begun = Some(block);
             return Ok(None);
         }
-        (self.next, self.last_hash) = (block.number + 1, Some(block.hash));
+        (self.next, self.last_hash, self.selection.since) = (block.number + 1, Some(block.hash), None);
         self.endpoints.handle_service();
         Ok(Some(TapeEvent::Block(block)))
     }
