@@ -1,4 +1,4 @@
-# 186.2: A member that asks for a large entry stops a node's confirmations (open, no test in CI)
+# 186.2: A member that asks for a large entry stops a node's confirmations
 
 A model found it by reading, and showed it on unchanged daemons with [one false member](../checking-the-cores-guards.md). It breaks "Colluders cannot make an honest peer late, or stop it".
 
@@ -8,6 +8,10 @@ A model found it by reading, and showed it on unchanged daemons with [one false 
 
 **Elsewhere, by reading.** A roll call's question decodes a whole entry that has no brief, for the price of one piece. A checkpoint is read whole for its first part too. All peers share one scan of an old file in 100 ms, and a request that is turned away there is free, so one member can take nearly every scan from a node that fills a hole.
 
-**Proposed fix.** Charge the asker for the bytes that are read, and remember that a record has been checked. Serve old entries on another thread. Bound each sender's part of the notes that wait.
+**Fix.** The asker checks what it gets, so reading the whole record only keeps a peer from being given the same damage until the scrubber comes by. All peers together may now cause 50 MB of such reads a second. Beyond that, a record of over one window goes out unchecked. The asker also pays for each 16 KiB that is read as for a piece, which covers a roll call's question. A peer that has had a scan waits five times as long for the next if another was turned away meanwhile.
 
-**Test.** `tests/open_bugs/member_finds/large_entry_stops_confirmations.py`.
+Charging alone came first. It left about five reads a second by arithmetic, and emptied the pool that honest peers share. Remembering checked records would fail to an asker with many large entries to choose from. A checkpoint was not in fact read whole, since all of its record counts as bare.
+
+**What is left.** The notes that wait for the tape's thread have one bound for all senders.
+
+**Test.** `requests_for_the_start_of_a_long_entry_cost_little_more_than_they_are_sent`, in `crates/replica/tests/false_notes`.

@@ -26,6 +26,8 @@ const SCAN_EVERY: Duration = Duration::from_millis(100);
 const PRESENT_FOR: Duration = Duration::from_secs(2);
 /// Reading and checking so much of a record costs a peer as much as a piece.
 const BYTES_PER_PRICE: u32 = 16 << 10;
+/// About a twentieth of the thread's time. Beyond that, long records go out unchecked.
+const CHECKED_BYTES_PER_S: f64 = 50e6;
 const BURST: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
@@ -36,8 +38,29 @@ pub(crate) struct Feeder {
     /// When each peer that has asked lately will have paid for its answers, and the same for the pool.
     paid_at: FxHashMap<NodeId, Instant>,
     pool_paid_at: Instant,
-    scanned_at: Instant,
+    scans: Scans,
+    /// When it will have earned the time for the records that it has checked in full before sending them.
+    checks_paid_at: Instant,
     present: Present,
+}
+
+/// Who last had an old file scanned, and when. It waits longer if another peer has been turned away since.
+#[derive(Default)]
+struct Scans {
+    last: (NodeId, Instant),
+    is_contested: bool,
+}
+
+impl Scans {
+    fn admits(&mut self, now: Instant, peer: NodeId) -> bool {
+        let is_last = peer == self.last.0;
+        if now < self.last.1 + SCAN_EVERY * if is_last && self.is_contested { 5 } else { 1 } {
+            self.is_contested |= !is_last;
+            return false;
+        }
+        *self = Self { last: (peer, now), is_contested: false };
+        true
+    }
 }
 
 /// The ledger that is given as the present one.
@@ -101,11 +124,8 @@ impl Feeder {
             false if self.pool_paid_at <= now + BURST => (&mut self.pool_paid_at, each),
             false => return,
         };
-        if tape.needs_scan(ask.number) {
-            if now < self.scanned_at + SCAN_EVERY {
-                return;
-            }
-            self.scanned_at = now;
+        if tape.needs_scan(ask.number) && !self.scans.admits(now, from) {
+            return;
         }
         let (before, next, mut checked_bytes) = (out.len(), tape.offered_end(), 0);
         let is_sound = if (ask.form, ask.number) == (Form::Start, PRESENT) {
@@ -114,10 +134,12 @@ impl Feeder {
             }
             true
         } else {
-            answer(tape, from, &ask, &mut checked_bytes, out).is_some()
+            answer(tape, from, &ask, (now >= self.checks_paid_at, &mut checked_bytes), out).is_some()
         };
         *paid_at =
             now.max(*paid_at) + price * ((1 + out.len() - before) as u32 + checked_bytes / BYTES_PER_PRICE);
+        let earning = Duration::from_secs_f64(f64::from(checked_bytes) / CHECKED_BYTES_PER_S);
+        self.checks_paid_at = self.checks_paid_at.max(now - BURST) + earning;
         if !is_sound {
             return;
         }
@@ -145,7 +167,13 @@ impl Feeder {
 }
 
 /// None if nothing more is to be said. It adds up the records that it has had to read in full.
-fn answer(tape: &Reader, to: NodeId, ask: &Ask, checked_bytes: &mut u32, out: &mut Outbox) -> Option<()> {
+fn answer(
+    tape: &Reader,
+    to: NodeId,
+    ask: &Ask,
+    (may_check, checked_bytes): (bool, &mut u32),
+    out: &mut Outbox,
+) -> Option<()> {
     let (mut number, mut offset, full) = (ask.number, ask.offset, out.len() + WINDOW_PIECES);
     if ask.form == Form::Start && tape.is_awaited(number) {
         return Some(());
@@ -181,11 +209,14 @@ fn answer(tape: &Reader, to: NodeId, ask: &Ask, checked_bytes: &mut u32, out: &m
         let has_brief = found.place.numbers.start == number && found.place.bare_bytes > 0;
         let form = if ask.form == Form::Bare && !has_brief { Form::Whole } else { ask.form };
         let total = if form == Form::Bare { found.place.bare_bytes } else { found.place.whole_bytes };
-        if offset == 0 && form == Form::Whole {
+        // The peer checks what it gets. This only keeps it from being given the same damage until the scrubber comes by.
+        let is_checked = offset == 0 && form == Form::Whole && (may_check || total <= WINDOW_BYTES);
+        if is_checked {
             *checked_bytes = checked_bytes.saturating_add(total);
         }
         let room = ((full - out.len()) * PIECE_BYTES) as u32;
-        let bytes = tape.part(&found, offset.min(total)..total.min(offset.saturating_add(room))).ok()?;
+        let bytes =
+            tape.part(&found, offset.min(total)..total.min(offset.saturating_add(room)), is_checked).ok()?;
         out.extend(pieces(found.place.numbers.clone(), form, total, offset, &bytes).map(|note| (to, note)));
         if form == Form::Start || offset == u32::MAX {
             break;

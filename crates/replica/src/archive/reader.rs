@@ -157,11 +157,10 @@ impl Reader {
         self.locate(number).map(|(_, found)| found)
     }
 
-    /// Part of a record, for a peer. The whole is checked with its first part, so that the peer is not given the same
-    /// damage for ever.
-    pub(crate) fn part(&self, found: &Found, range: Range<u32>) -> io::Result<Bytes> {
-        let read = match range.start == 0 && range.end > found.place.bare_bytes {
-            true => found.read().map(|whole| whole.slice(..range.end as usize)),
+    /// Part of a record, for a peer. If it `is_checked`, the whole record is read for that.
+    pub(crate) fn part(&self, found: &Found, range: Range<u32>, is_checked: bool) -> io::Result<Bytes> {
+        let read = match is_checked {
+            true => found.read().map(|whole| whole.slice(range.start as usize..range.end as usize)),
             false => found.read_unchecked(range).map(Bytes::from),
         };
         read.inspect_err(|_| drop(self.held_entry(found.place.numbers.start)))

@@ -5,6 +5,8 @@ mod liar;
 #[path = "../replicas/venue.rs"]
 mod venue;
 
+use evencast_replica::{Form, Note};
+use evencast_types::NodeId;
 use liar::{LIES, Lie, Move, Truth, Victim};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -56,4 +58,22 @@ fn random_lies_cost_little() {
     for seed in 0..24 {
         liar::play(&truth, &ChaCha8Rng::seed_from_u64(seed).random::<[u8; 120]>());
     }
+}
+
+/// 186.2. Each read of the whole entry allocates it.
+#[test]
+fn requests_for_the_start_of_a_long_entry_cost_little_more_than_they_are_sent() {
+    let mut venue = venue::Venue::new(3, 2);
+    (venue.orders_per_block, venue.order_bytes) = (2000, 4000);
+    venue.run(10 * venue::STEP);
+    let (began, replica) = (venue.now(), venue.nodes[0].replica.as_mut().unwrap());
+    let mut answers = 0;
+    let heap = allocation_counter::measure(|| {
+        for turn in 0..200 {
+            let ask = Note::Ask { number: 0, offset: 0, form: Form::Whole, follow: false };
+            replica.handle_note(began + turn * venue::STEP, NodeId(2), ask);
+            answers += usize::from(!replica.take_notes().is_empty());
+        }
+    });
+    assert!(answers > 50 && heap.bytes_total < 150_000_000, "{answers} answers took {}", heap.bytes_total);
 }
