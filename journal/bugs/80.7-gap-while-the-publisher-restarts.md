@@ -1,4 +1,4 @@
-# 80.7: A subscriber gets a gap over orders that a restarting publisher holds (a limit)
+# 80.7: A subscriber gets a gap over orders that a restarting publisher holds (open)
 
 A tester of the core, a model, found it. It is fixed for a running node.
 
@@ -38,4 +38,6 @@ The first fix also caused [93.4](93.4-wait-for-a-dead-publisher-loses-its-orders
 
 - It is fixed for a stop of up to 90 s at a running node, and of up to 15 s at one that restarts.
 - Two attempts to wait longer at a start failed, as above.
-- No wait can close it. A publisher that returns a moment after the wait looks the same as a dead one until then. Orders are shown in sequence, so a wait without end would keep a dead publisher's later confirmed orders from the subscriber for good.
+- The 90 s ran on while the node itself was cut off, so a node that came back gave a silent publisher up at once. They now count from when it came into touch. `time_out_of_touch_does_not_count_against_a_silent_publisher` shows that.
+- It was called a limit, but one remedy is untried: let the node go on, and hold only its subscribers at that hole for the full 90 s.
+- No wait can close it wholly. A publisher that returns a moment after the wait looks the same as a dead one until then. Orders are shown in sequence, so a wait without end would keep a dead publisher's later confirmed orders from the subscriber for good.

@@ -222,6 +222,11 @@ impl Transfer {
         begun.map_or(0, |(_, it)| it.total.saturating_sub(it.bytes.len() as u32))
     }
 
+    /// What has come of it.
+    pub fn bytes_begun(&self, wanted: u64) -> usize {
+        self.part_with(wanted).map_or(0, |(_, it)| it.bytes.len())
+    }
+
     pub fn has_more_to_ask(&self) -> bool {
         self.unasked > 0
     }

@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
@@ -108,6 +109,10 @@ impl Stream for Logged<'_> {
         self.1.has_met_peers
     }
 
+    fn in_touch(&self) -> Range<Instant> {
+        self.1.in_touch.clone()
+    }
+
     fn has_room(&self) -> bool {
         !self.1.is_behind
     }
@@ -129,6 +134,7 @@ impl Keeper {
                 peers: Vec::new(),
                 own_reach: Duration::ZERO,
                 has_met_peers: false,
+                in_touch: now..now,
                 has_opened: false,
                 is_behind: false,
                 accused: Vec::new(),

@@ -21,6 +21,7 @@ mod tests;
 
 use std::collections::VecDeque;
 use std::io;
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, mpsc};
 use std::thread::JoinHandle;
@@ -62,6 +63,8 @@ struct Outlook {
     peers: Vec<(NodeId, Duration)>,
     own_reach: Duration,
     has_met_peers: bool,
+    /// See [`evencast_replica::Stream::in_touch`].
+    in_touch: Range<Instant>,
     has_opened: bool,
     is_behind: bool,
     accused: Vec<NodeId>,
@@ -304,6 +307,7 @@ impl Tape {
             peers: core.round_trips().collect(),
             own_reach: core.own_reach(),
             has_met_peers: news.1,
+            in_touch: core.present_since().unwrap_or(now)..now,
             has_opened: core.has_opened(),
             is_behind: core.is_behind(),
             accused: core.accused(),

@@ -138,6 +138,11 @@ impl<S: Suite, L: Store> Core<S, L> {
         !self.anti_entropy.is_sweeping()
     }
 
+    /// Since when this node has been running and in touch with the venue. Only that time counts against a peer's silence.
+    pub fn present_since(&self) -> Option<Instant> {
+        self.streams.present_since
+    }
+
     /// The members of whose equivocation this node holds proof, under a key that its roster lists.
     pub fn accused(&self) -> Vec<NodeId> {
         let is_accused =

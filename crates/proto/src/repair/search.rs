@@ -242,7 +242,8 @@ impl Search {
         let mut asked = self.poll.iter().filter(is_patient).flat_map(|it| &it.asked);
         let is_silent = asked.any(|it| it.peer == publisher && it.holds(end) != Some(false));
         self.awaited_since = self.awaited_since.or(Some(now)).filter(|_| is_silent);
-        self.awaited_since.is_some_and(|since| now < since + PUBLISHER_PATIENCE)
+        let present_since = self.poll.as_ref().map_or(now, |it| it.question.present_since);
+        self.awaited_since.is_some_and(|since| now < since.max(present_since) + PUBLISHER_PATIENCE)
     }
 
     /// As [`Self::is_gone`], for a later hole. A holder that has failed to give one hole may yet give another.

@@ -75,9 +75,23 @@ fn a_publisher_that_restarts_is_waited_for_by_a_node_that_has_just_started() {
 }
 
 #[test]
-#[should_panic(expected = "limit 80.7")]
+#[should_panic(expected = "open bug 80.7")]
 fn a_publisher_that_is_down_is_waited_for_by_a_node_that_has_just_started() {
-    assert!(outlasts_the_publishers_stop(60_000, true), "limit 80.7");
+    assert!(outlasts_the_publishers_stop(60_000, true), "open bug 80.7");
+}
+
+#[test]
+fn time_out_of_touch_does_not_count_against_a_silent_publisher() {
+    let (mut net, orders) = miss_orders(9, 0);
+    net.kill(0);
+    net.run(ms(8000));
+    net.passes = Box::new(|from, to| from != AWAY && to != AWAY);
+    net.run(ms(100_000));
+    heal(&mut net);
+    net.run(ms(20_000));
+    net.start(0);
+    net.run(ms(10_000));
+    assert_eq!(net.handed_over(AWAY, 0), orders);
 }
 
 #[test]

@@ -228,6 +228,7 @@ impl Venue {
                 peers: ids.into_iter().zip(peers.iter().map(round_trip)).collect(),
                 own_reach: Duration::from_millis(3 * STEP_MS),
                 has_met_peers: now.mono > *started + Duration::from_millis(300),
+                in_touch: *started..now.mono,
                 has_opened: stream.has_opened(),
                 is_behind: false,
                 accused: Vec::new(),
