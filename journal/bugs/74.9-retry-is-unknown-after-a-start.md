@@ -1,4 +1,4 @@
-# 74.9: after a start or a lost disk, a retry is unknown if its block has left the tape (a limit)
+# 74.9: after a start or a lost disk, a retry is unknown if its block has left the tape (open, no test in CI)
 
 The developer, a model, saw this while fixing [74.2](74.2-retries-get-no-outcome.md).
 
@@ -15,11 +15,11 @@ The file has a hash, and names the last restart of the tape. If either is wrong 
 | Keep 90 s of every tape | A small tape would take up to four times its stated size, and it must give way to the log on a short disk |
 | Write the file always | It adds two syncs a second to the disk that accepts orders, where the tape already answers |
 
-**Tests.** `an_outcome_outlasts_both_its_block_and_a_start_of_the_node` and the two after it, in `crates/api/src/outcomes.rs`. The second is expected to fail.
+**Tests.** `an_outcome_outlasts_both_its_block_and_a_start_of_the_node` and the two after it, in `crates/api/src/outcomes.rs`.
 
-## State
+## After a lost disk
 
-A restart is fixed. Within the tape's limit, no fix is possible for a node that has lost its disk, or that was away until every peer had retired the block. Only that block says whether the order expired, and no disk has it. Unknown is then the only true answer.
+That fixed a restart, and the rest was called a limit. Within the tape's size, no fix is possible for a node that has lost its disk, or that was away until every peer had retired the block. Only that block says whether the order expired, and no disk has it. Unknown is then the only true answer.
 
 That argument takes the tape's limit in bytes as given. If peers kept 90 s of blocks whatever that limit, a new disk could fetch the block. We built that as a trial: no file of the tape was retired within 90 s of its last write, and a new disk fetched all that its peers had. Four real nodes had tapes of 8 MiB, took 16 MB of orders, and one then lost its disk.
 
@@ -28,4 +28,16 @@ That argument takes the tape's limit in bytes as given. If peers kept 90 s of bl
 | As released | 0 of 3 | 6.5 MiB |
 | With the floor | 3 of 3 | 16.6 MiB |
 
-So the floor works, and this bug is not impossible to fix where the disk has room. The trial was not kept, because it let the tape grow without limit, into the room that the log needs for accepted orders. The script `reader-is-told-too-old-when-its-archive-restarts` also failed its set-up, since the tape did not wrap in time. A floor with a cap, like the log's, is untried. It would narrow this bug, and leave it beyond the cap.
+So the floor worked where the disk had room. The trial was not kept, because it let the tape grow without limit, into the room that the log needs for accepted orders. The script `reader-is-told-too-old-when-its-archive-restarts` also failed its set-up, since the tape did not wrap in time.
+
+A model that audited the promises of 8faa7a69 reopened it, since a floor with a cap was untried. [The tape now has that floor](../the-tapes-floor.md), and waits at its cap. So every node keeps a block for 90 s, which is as long as a retry is promised its number. A new disk that fetches the whole tape now tells the outcome.
+
+## State
+
+It is open where the new disk leaps, as it does in any venue of over 1,000 blocks. It then fetches older blocks only until it holds three quarters of its tape's size, though its peers have more. So the bug still takes a tape whose size is under about 90 s of the flow, and the answer is an honest `unknown`.
+
+The developer, a model, nearly closed it. Two cases passed, with retries 5 and 65 s after the quotes, but both had the quotes at the tape's start. It failed once the tape was a minute long before the quotes.
+
+An untried fix is for `Archive::wanted` to take in the last 90 s of blocks too, until the node has first had to retire one.
+
+`tests/open_bugs/record_finds/retry-is-unknown-after-a-lost-disk.py` shows it. With a long tape, the bug showed in 2 of 5 runs on a busy machine. The cause above was read, and why the other three passed is not traced. Its control is the short tape, which fails on 8faa7a69.

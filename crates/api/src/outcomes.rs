@@ -430,12 +430,11 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "limit 74.9")]
-    fn an_outcome_outlasts_both_its_block_and_the_nodes_disk() {
+    fn an_outcome_is_never_guessed_once_its_block_and_the_nodes_disk_are_gone() {
         let tape = Tape::default();
         (0..2).for_each(|it| tape.push(EXPIRY, 0, &[quote(it)]));
         tape.first.set(1);
-        assert_eq!(ask(&mut started(&tape), &mut Search::default(), 0), Ok(Outcome::Confirmed), "limit 74.9");
+        assert_eq!(ask(&mut started(&tape), &mut Search::default(), 0), Ok(Outcome::Unknown));
     }
 
     #[test]
