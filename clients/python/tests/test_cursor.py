@@ -220,3 +220,8 @@ def test_orders_that_a_filter_left_out_are_not_unknown() -> None:
     assert is_new(cursor, order(9, 1))
     assert reopened(cursor, brief=True).unknown() == {}
     assert Cursor({"version": 1, "cursor": {"7": 12}}).unknown() == {7: 12}
+
+
+def test_nor_are_those_before_a_subscriber_began() -> None:
+    (cursor := beginning_at(9)).venue = "venue"
+    assert reopened(cursor).unknown() == {}

@@ -401,6 +401,13 @@ mod tests {
     }
 
     #[test]
+    fn nor_are_those_before_a_subscriber_began() {
+        let mut cursor = Cursor::unread_before([(PUBLISHER, 9)].into());
+        cursor.enter("venue");
+        assert!(Cursor::load(&cursor.save()).unwrap().unknown().is_empty());
+    }
+
+    #[test]
     fn an_order_behind_the_cursor_is_dropped() {
         let mut cursor = Cursor::unread_before(Positions::from([(PUBLISHER, 5)]));
         assert!(!cursor.is_new(&order(4, 1, 0)));
