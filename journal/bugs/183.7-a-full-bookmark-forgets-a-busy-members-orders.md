@@ -1,4 +1,4 @@
-# 183.7: A full bookmark forgets some of a busy member's orders (a limit)
+# 183.7: A full bookmark forgets some of a busy member's orders (open)
 
 It is what remains of [183.2](183.2-members-turns-spoil-every-bookmark.md), and a model found it while mending that.
 

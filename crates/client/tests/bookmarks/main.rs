@@ -216,7 +216,7 @@ fn members_that_hold_too_many_orders_open_cost_a_bookmark_only_their_own() {
 }
 
 #[test]
-#[should_panic(expected = "limit 183.7")]
+#[should_panic(expected = "open bug 183.7")]
 fn a_bookmark_knows_an_honest_members_abandoned_orders_however_many_the_others_have() {
     let mut cursor = Cursor::default();
     let plain = |member, sequence, id| {
@@ -230,7 +230,7 @@ fn a_bookmark_knows_an_honest_members_abandoned_orders_however_many_the_others_h
     let mut cursor = Cursor::from_bookmark(&cursor.bookmark()).unwrap();
     let known = (0..1000).filter(|&at| is_repeat(&mut cursor, plain(300, at, at))).count();
     assert!(known >= 250);
-    assert_eq!(known, 1000, "limit 183.7");
+    assert_eq!(known, 1000, "open bug 183.7");
 }
 
 #[test]
