@@ -9,7 +9,8 @@ use evencast_batch::crypto::{Suite, TAG_BYTES};
 
 /// What is left of a `Spare` frame for its shard and its prints.
 const SPARE_ROOM_BYTES: usize = 924;
-const MAX_NEEDED: usize = needed_for(MAX_BATCH_BYTES);
+/// So many true shards of one shape give any batch.
+pub const MAX_NEEDED: usize = needed_for(MAX_BATCH_BYTES);
 const SMALL_GROUP: usize = 24;
 const HONEST_PARTS: usize = 3;
 /// An index is one byte, and an element of the code's field.
@@ -134,6 +135,7 @@ pub struct Decoder<S: Suite> {
     has_decoded: bool,
     /// How many true shards have come of those that relays pass on unasked.
     pushed: usize,
+    refused: usize,
 }
 
 /// The shards of one shape that have opened, each with its place in that shape.
@@ -147,7 +149,7 @@ impl<S: Suite> Decoder<S> {
         let (relayed, plain) = (Shape::of(key.batch_bytes.into())?, Shape::plain(key.batch_bytes.into()));
         let [relayed, plain] = [relayed, plain].map(|shape| Opened { shape, shards: Vec::new() });
         let cipher = S::cipher(&key.key.to_le_bytes());
-        Some(Self { cipher, key: *key, relayed, plain, has_decoded: false, pushed: 0 })
+        Some(Self { cipher, key: *key, relayed, plain, has_decoded: false, pushed: 0, refused: 0 })
     }
 
     /// If the shard of this index is a spare: how far the relays fell short of a third of them serving, in relays.
@@ -163,15 +165,22 @@ impl<S: Suite> Decoder<S> {
         self.has_decoded
     }
 
+    /// How many shards have proved false.
+    pub fn refused(&self) -> usize {
+        self.refused
+    }
+
     /// Returns the batch's bytes with the shard that completes them.
     pub fn add(&mut self, index: u8, mut sealed: Vec<u8>) -> Option<Vec<u8>> {
         let Opened { shape, shards } = if index < FIRST_PLAIN { &mut self.relayed } else { &mut self.plain };
         let place = usize::from(index - shape.first_index);
-        if self.has_decoded
-            || shards.iter().any(|(known, _)| *known == place)
-            || sealed.len() != shape.shard_bytes + TAG_BYTES
+        if self.has_decoded || shards.iter().any(|(known, _)| *known == place) {
+            return None;
+        }
+        if sealed.len() != shape.shard_bytes + TAG_BYTES
             || !S::open(&self.cipher, nonce(index.into()), &[], &mut sealed)
         {
+            self.refused += 1;
             return None;
         }
         sealed.truncate(shape.shard_bytes);

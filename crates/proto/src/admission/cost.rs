@@ -119,16 +119,27 @@ pub(crate) fn of_idle_key(batch_bytes: usize) -> Cost {
     Account::Timed.pays(batch_bytes * DECODING_NS_PER_BYTE)
 }
 
+/// Comparing a spare's prints with the shards that wait for its body's key.
+pub(crate) fn of_judging(shards: usize, hashed_bytes: usize) -> Cost {
+    Account::Judging.pays(10 * shards + hashed_bytes)
+}
+
 /// The fetches that follow a peer's word that its chain is longer, if that is false.
 pub(crate) const fn of_chase(account: Account) -> Cost {
     account.pays(150_000)
 }
 
-/// What a well-signed batch earns its publisher: more than asking for its shards, its notices and a chase can have cost this node.
-pub(crate) fn earned_by(batch_bytes: usize) -> [Cost; 3] {
+/// What a well-signed batch earns its publisher: more than asking for its shards, judging its spares, its notices and a chase
+/// can have cost this node.
+pub(crate) fn earned_by(batch_bytes: usize) -> [Cost; 4] {
     let shards = 4 * batch_bytes.div_ceil(PIECE_BYTES) + 64;
     let notices = Cost { account: Account::Waiting, work: 4 * FREE };
-    [Account::Relaying.pays(shards * SEND.as_nanos() as usize), of_idle_key(2 * batch_bytes), notices]
+    [
+        Account::Relaying.pays(shards * SEND.as_nanos() as usize),
+        of_idle_key(2 * batch_bytes),
+        notices,
+        of_judging(8 * shards, 2 * batch_bytes),
+    ]
 }
 
 /// Most of it falls on the thread that checks rosters.

@@ -39,6 +39,8 @@ pub(crate) enum Account {
     Proofs,
     /// Asking for its shards that are missing. Its well-signed batches earn credit here.
     Relaying,
+    /// Looking whether its spares are needed. Its well-signed batches earn credit here too.
+    Judging,
     Requests,
     /// Passing signed rosters on, and checking them. A burst holds the largest.
     Rosters,
@@ -60,13 +62,13 @@ struct Budget {
 }
 
 impl Account {
-    const COUNT: usize = 9;
+    const COUNT: usize = 10;
 
     const fn budget(self) -> Budget {
         let (shares, neighbour, pool, burst_us) = match self {
             Self::Handshake => (40_000, 0, 2_000, 600),
             Self::Timed | Self::Hearsay | Self::Proofs => (10_000, 0, 2_000, 500),
-            Self::Relaying => (20_000, 0, 5_000, 1_000),
+            Self::Relaying | Self::Judging => (20_000, 0, 5_000, 1_000),
             Self::Rosters => (5_000, 0, 20_000, 8_000),
             Self::Waiting | Self::WaitingTape => (100_000, 5_000, 25_000, 160),
             Self::Requests => (50_000, 4_000, 5_000, 300),

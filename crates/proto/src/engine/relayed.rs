@@ -7,8 +7,9 @@ use crate::admission::Account;
 use crate::admission::cost;
 use crate::crypto::Suite;
 use crate::relay::fanout::Fanout;
+use crate::relay::spares::Reserve;
 use crate::relay::supply::{Body, ask_for_spares};
-use crate::relay::watch::is_short;
+use crate::relay::watch;
 use crate::repair::Grounds;
 use crate::store::Store;
 use crate::stream::assembly::{Awaited, Unlocked};
@@ -42,11 +43,11 @@ impl<S: Suite, L: Store> Core<S, L> {
         }
     }
 
-    pub(super) fn handle_shard(&mut self, arrived: Now, shard: &Shard<'_>) {
+    pub(super) fn handle_shard(&mut self, arrived: Now, from: NodeId, shard: &Shard<'_>) {
         if !self.allows(arrived.mono, shard.publisher, Account::Timed) {
             return self.context.counters.dropped_over_rate += 1;
         }
-        let batch = self.assembly.handle_shard(arrived.mono, shard);
+        let batch = self.assembly.handle_shard(arrived.mono, from, shard);
         if let Some(batch) = &batch {
             self.supplies.handle_late_body(arrived.mono, shard.publisher, batch.header().end());
         }
@@ -133,12 +134,7 @@ impl<S: Suite, L: Store> Core<S, L> {
     pub(super) fn judge_relays(&mut self, now: Instant) {
         while self.reserve_due() <= now {
             let Some(reserve) = self.spares.take_reserve(now) else { continue };
-            let is_short = match self.assembly.awaited(reserve.publisher, reserve.body) {
-                Awaited::Key(shards) => is_short(reserve.watch, &reserve.prints, shards),
-                Awaited::Shards => true,
-                Awaited::Nothing => false,
-            };
-            if is_short {
+            if self.may_be_short(now, &reserve) {
                 self.spares.release(now, &mut self.context, reserve);
             }
         }
@@ -150,6 +146,30 @@ impl<S: Suite, L: Store> Core<S, L> {
                 self.seek_insurance(now);
             }
         }
+    }
+
+    /// A publisher that cannot pay for the look has its spare passed on, so others' junk under its body costs it no reader.
+    fn may_be_short(&mut self, now: Instant, reserve: &Reserve) -> bool {
+        let can_pay = self.allows(now, reserve.publisher, Account::Judging);
+        let shards = match self.assembly.awaited(reserve.publisher, reserve.body) {
+            Awaited::Key(Some(shards)) if can_pay => shards,
+            Awaited::Key(_) | Awaited::Shards => return true,
+            Awaited::Nothing => return false,
+        };
+        let finding = watch::judge(reserve.watch, &reserve.prints, shards);
+        let cost = cost::of_judging(shards.len(), finding.hashed_bytes);
+        self.charge(now, reserve.publisher, cost);
+        #[cfg(feature = "testbed")]
+        {
+            self.spares.hashed_bytes += finding.hashed_bytes;
+        }
+        finding.is_short
+    }
+
+    /// All that this node has hashed to judge spares.
+    #[cfg(feature = "testbed")]
+    pub fn bytes_hashed_for_spares(&self) -> usize {
+        self.spares.hashed_bytes
     }
 
     /// Every peer is told, since one that has never used relays would hear too late in its first burst.

@@ -101,7 +101,7 @@ impl<S: Suite> Tap<S> {
                 | Frame::Relay { shard, .. }
                 | Frame::Spare { shard, .. }
                 | Frame::WideRelay { shard, .. }
-                | Frame::WideSpare { shard, .. } => self.assembly.handle_shard(now, &shard),
+                | Frame::WideSpare { shard, .. } => self.assembly.handle_shard(now, from, &shard),
                 Frame::Key { key, .. } => self.assembly.handle_key(now, from, &key).batch(),
                 Frame::Sealed { split, prints, shard } => {
                     self.assembly.handle_unrelayed(now, &shard).or_else(|| {

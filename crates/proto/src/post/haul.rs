@@ -58,7 +58,10 @@ pub(crate) fn unload<S: Suite>(
     let bytes = &mut part;
     let (instant, key, index) = (u64::get(bytes)?, BodyKey::get(bytes)?, u8::get(bytes)?);
     assembly.handle_key(now, owner, &key);
-    let batch =
-        assembly.handle_shard(now, &Shard { publisher: owner, body: key.body, index, sealed: part })?;
+    let batch = assembly.handle_shard(
+        now,
+        owner,
+        &Shard { publisher: owner, body: key.body, index, sealed: part },
+    )?;
     Some((batch, WallTime::from_nanos(instant)))
 }

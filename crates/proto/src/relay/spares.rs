@@ -20,6 +20,8 @@ pub(crate) const NEED_LIFE: Duration = Duration::from_secs(5);
 const SPARE_LIFE: Duration = Duration::from_millis(15);
 /// For one publisher: two bodies of the largest size, in the smallest group that has spares.
 const MOST_HELD: usize = 8;
+/// For one publisher. Its allowance would not cover passing more of them on to the smallest group that has spares.
+const MOST_RESERVES: usize = 512;
 
 /// Longer than any honest publisher has a spare wait, so that few can be waiting.
 const LONGEST_WAIT: Duration = Duration::from_millis(46);
@@ -41,6 +43,8 @@ struct Duty {
     /// The members of it that have asked for spares, and when.
     short: Vec<(NodeId, Instant)>,
     held: VecDeque<(Instant, Bytes)>,
+    /// How many of the reserves are its own.
+    reserves: usize,
 }
 
 #[derive(Default)]
@@ -54,6 +58,8 @@ pub(crate) struct Spares {
     pub passing: VecDeque<(Vec<NodeId>, Bytes)>,
     /// The publisher, body and index of those that were passed on as they joined the intake.
     passed: FxHashSet<(NodeId, u64, u8)>,
+    #[cfg(feature = "testbed")]
+    pub hashed_bytes: usize,
 }
 
 impl Spares {
@@ -134,7 +140,12 @@ impl Spares {
             duty.held.pop_front();
         }
         duty.held.push_back((now, frames.clone()));
+        let has_room = duty.reserves < MOST_RESERVES;
+        duty.reserves += usize::from(has_room);
         self.pass_on(now, context, shard.publisher, short, frames.clone());
+        if !has_room {
+            return context.counters.dropped_over_rate += 1;
+        }
         let due = now + Duration::from_micros(watch.wait_us.into()).min(LONGEST_WAIT);
         let reserve = Reserve { publisher: shard.publisher, body: shard.body, watch, prints, frames };
         self.reserved += 1;
@@ -149,6 +160,7 @@ impl Spares {
     /// Takes out the first reserve. None if it is too old to help, as when this node is swamped.
     pub fn take_reserve(&mut self, now: Instant) -> Option<Reserve> {
         let ((due, _), reserve) = self.reserves.pop_first()?;
+        self.by_publisher.get_mut(&reserve.publisher).expect("a reserve has a duty").reserves -= 1;
         (now < due + SPARE_LIFE).then_some(reserve)
     }
 

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use crate::session::seal::first_word;
+use crate::stream::shards::Shards;
 use crate::wire::Watch;
 
 /// From a spare's arrival until the others' shards should have come: their wait for the publisher's link,
@@ -21,19 +22,38 @@ pub(crate) fn print(digest: u64, salt: u64) -> u16 {
     (digest.wrapping_mul(salt | 1) >> 48) as u16
 }
 
-/// Whether fewer than the needed number of `shards` are true ones that relays passed on.
-pub(crate) fn is_short(watch: Watch, prints: &[u16], shards: &[(u8, Vec<u8>)]) -> bool {
+pub(crate) struct Finding {
+    /// Fewer than the needed number of shards are true ones that relays passed on.
+    pub is_short: bool,
+    pub hashed_bytes: usize,
+}
+
+pub(crate) fn judge(watch: Watch, prints: &[u16], shards: &mut Shards) -> Finding {
     let mut unseen: Vec<_> = prints.iter().copied().map(Some).collect();
-    let mut is_new = |(index, sealed): &&(u8, Vec<u8>)| {
-        let unseen = unseen.get_mut(usize::from(*index));
-        unseen.and_then(|it| it.take_if(|it| *it == print(digest(sealed), watch.salt))).is_some()
-    };
-    let needed = usize::from(watch.needed);
-    shards.iter().filter(&mut is_new).take(needed).count() < needed
+    let (mut lacking, mut hashed_bytes, mut liar) = (watch.needed, 0, None);
+    for (from, index, sealed) in shards.iter_mut() {
+        if lacking == 0 {
+            break;
+        }
+        let wanted = unseen.get_mut(usize::from(index)).filter(|it| it.is_some() && liar != Some(from));
+        let Some(wanted) = wanted else { continue };
+        let digest = *sealed.digest.get_or_insert_with(|| {
+            hashed_bytes += sealed.bytes.len();
+            digest(&sealed.bytes)
+        });
+        if wanted.take_if(|it| *it == print(digest, watch.salt)).is_some() {
+            lacking -= 1;
+        } else {
+            liar = Some(from);
+        }
+    }
+    Finding { is_short: lacking > 0, hashed_bytes }
 }
 
 #[cfg(test)]
 mod tests {
+    use evencast_types::NodeId;
+
     use super::*;
 
     #[test]
@@ -41,8 +61,15 @@ mod tests {
         let watch = Watch { wait_us: 0, needed: 2, salt: 0x9e37_79b9_7f4a_7c15 };
         let shard = |index: u8| (index, vec![index; 200]);
         let prints = [0, 1, 2].map(|index| print(digest(&shard(index).1), watch.salt));
+        let is_short = |come: &[(u8, Vec<u8>)]| {
+            let mut shards = Shards::default();
+            for ((index, sealed), from) in come.iter().zip(0..) {
+                shards.add(NodeId(from), *index, sealed);
+            }
+            judge(watch, &prints, &mut shards).is_short
+        };
         let (altered, spare) = ((1, vec![9; 200]), shard(3));
-        assert!(is_short(watch, &prints, &[shard(0), shard(0), altered.clone(), spare]));
-        assert!(!is_short(watch, &prints, &[altered, shard(0), shard(1)]));
+        assert!(is_short(&[shard(0), shard(0), altered.clone(), spare]));
+        assert!(!is_short(&[altered, shard(0), shard(1)]));
     }
 }

@@ -7,9 +7,10 @@ use bytes::Bytes;
 use evencast_types::{Instant, NodeId, Sequence};
 
 use crate::crypto::{Suite, TAG_BYTES};
+use crate::stream::shards::Shards;
 use crate::stream::shelf::Shelf;
 use crate::wire::batch::{BATCH_OVERHEAD_BYTES, Batch};
-use crate::wire::body::{Decoder, FIRST_PLAIN, Shape};
+use crate::wire::body::{Decoder, Shape};
 use crate::wire::{BodyKey, PIECE_BYTES, Piece, Shard};
 
 /// Counted for each part, so that small ones are bounded too.
@@ -24,7 +25,7 @@ pub(crate) const BODY_LIFE: Duration = Duration::from_millis(500);
 /// They wait for milliseconds, and no link can fill a shelf in that time.
 const ANYONE: NodeId = NodeId(0);
 
-/// Pieces or shards, each with its index.
+/// Pieces, each with its index.
 type Parts = Vec<(u8, Vec<u8>)>;
 /// A publisher, and one of its bodies.
 type Name = (NodeId, u64);
@@ -47,7 +48,8 @@ impl Unlocked {
 
 /// What a relayed body waits for.
 pub(crate) enum Awaited<'a> {
-    Key(&'a [(u8, Vec<u8>)]),
+    /// With the shards that have come, if any have.
+    Key(Option<&'a mut Shards>),
     Shards,
     Nothing,
 }
@@ -64,7 +66,7 @@ enum Key<S: Suite> {
 pub(crate) struct Locked {
     pub publisher: NodeId,
     pub key: BodyKey,
-    shards: Parts,
+    shards: Shards,
     /// The batch, and the relays' shortfall.
     whole: OnceLock<Option<(Batch, Option<u32>)>>,
 }
@@ -74,7 +76,7 @@ impl Locked {
     pub fn unlock<S: Suite>(&self) -> Option<&(Batch, Option<u32>)> {
         let decode = || {
             let mut decoder = Decoder::<S>::new(&self.key)?;
-            let (bytes, last) = feed(&mut decoder, &self.shards)?;
+            let (bytes, last) = self.shards.feed(&mut decoder)?;
             Some((named(bytes.into(), self.publisher, self.key.end)?, decoder.shortfall(last)))
         };
         if self.whole.get().is_none() {
@@ -88,10 +90,10 @@ pub(crate) struct Assembly<S: Suite> {
     /// By sender too, so that one peer's false piece cannot spoil another's true ones.
     pieces: Shelf<(NodeId, NodeId, Sequence, u16), Parts>,
     /// Bodies that wait for their key.
-    sealed: Shelf<Name, Parts>,
+    sealed: Shelf<Name, Shards>,
     /// The same for bodies that came whole from their publisher. Any member can name any publisher in a relayed
     /// shard, and so could otherwise use up a borrower's room.
-    unrelayed: Shelf<Name, Parts>,
+    unrelayed: Shelf<Name, Shards>,
     /// Keys, on a shelf of their own since they cost their sender little.
     keys: Shelf<Name, Key<S>>,
     decoded_bytes: usize,
@@ -117,7 +119,7 @@ impl<S: Suite> Assembly<S> {
         match self.keys.get_mut(&(publisher, body)) {
             Some(Key::Lent | Key::Short(_)) => Awaited::Shards,
             Some(Key::Spent) => Awaited::Nothing,
-            None => Awaited::Key(self.sealed.get_mut(&(publisher, body)).map_or(&[], |shards| shards)),
+            None => Awaited::Key(self.sealed.get_mut(&(publisher, body))),
         }
     }
 
@@ -147,16 +149,22 @@ impl<S: Suite> Assembly<S> {
     }
 
     /// The batch, if this shard completes one whose key has come.
-    pub fn handle_shard(&mut self, now: Instant, shard: &Shard<'_>) -> Option<Batch> {
-        self.add_shard(now, shard, true)
+    pub fn handle_shard(&mut self, now: Instant, from: NodeId, shard: &Shard<'_>) -> Option<Batch> {
+        self.add_shard(now, from, shard, true)
     }
 
     /// The same for a shard that is known to be from its publisher, of a body that has no relays.
     pub fn handle_unrelayed(&mut self, now: Instant, shard: &Shard<'_>) -> Option<Batch> {
-        self.add_shard(now, shard, false)
+        self.add_shard(now, shard.publisher, shard, false)
     }
 
-    fn add_shard(&mut self, now: Instant, shard: &Shard<'_>, is_relayed: bool) -> Option<Batch> {
+    fn add_shard(
+        &mut self,
+        now: Instant,
+        from: NodeId,
+        shard: &Shard<'_>,
+        is_relayed: bool,
+    ) -> Option<Batch> {
         let (name, bytes) = ((shard.publisher, shard.body), shard.sealed.len() + PART_BYTES);
         if shard.sealed.len() < BATCH_OVERHEAD_BYTES + TAG_BYTES {
             return None;
@@ -164,7 +172,7 @@ impl<S: Suite> Assembly<S> {
         let Some(waiting) = self.keys.get_mut(&name).filter(|it| !matches!(it, Key::Lent)) else {
             let (shelf, holder) =
                 if is_relayed { (&mut self.sealed, ANYONE) } else { (&mut self.unrelayed, shard.publisher) };
-            shelf.grow(now, holder, name, bytes, Parts::new).push((shard.index, shard.sealed.to_vec()));
+            shelf.grow(now, holder, name, bytes, Shards::default).add(from, shard.index, shard.sealed);
             return None;
         };
         let Key::Short(decoder) = waiting else { return None };
@@ -181,7 +189,7 @@ impl<S: Suite> Assembly<S> {
         let Some(mut decoder) = is_new.then(|| Decoder::new(key)).flatten() else { return Unlocked::Idle };
         let shards = self.unrelayed.remove(&name).or_else(|| self.sealed.remove(&name)).unwrap_or_default();
         let held = DECODER_BYTES + 2 * usize::from(key.batch_bytes);
-        let whole = feed(&mut decoder, &shards);
+        let whole = shards.feed(&mut decoder);
         if !decoder.has_decoded() {
             self.keys.grow(now, publisher, name, held, || Key::Short(Box::new(decoder)));
             return Unlocked::Short;
@@ -219,19 +227,11 @@ impl<S: Suite> Assembly<S> {
             return Unlocked::Whole { batch, shortfall };
         }
         self.keys.remove(&name);
-        for (index, sealed) in &locked.shards {
-            self.handle_shard(now, &Shard { publisher, body: key.body, index: *index, sealed });
+        for (from, index, sealed) in locked.shards.iter() {
+            self.handle_shard(now, from, &Shard { publisher, body: key.body, index, sealed });
         }
         self.handle_key(now, publisher, &key)
     }
-}
-
-/// The batch's bytes, and the index of the shard that completed them.
-fn feed<S: Suite>(decoder: &mut Decoder<S>, shards: &Parts) -> Option<(Vec<u8>, u8)> {
-    let mut shards = Vec::from_iter(shards);
-    // The first shards of each shape are the batch itself, and need no decoding.
-    shards.sort_by_key(|&&(index, _)| (index < FIRST_PLAIN, index));
-    shards.into_iter().find_map(|(index, sealed)| Some((decoder.add(*index, sealed.clone())?, *index)))
 }
 
 /// The batch in `bytes`, if it is the one that it was said to be.
@@ -251,6 +251,7 @@ mod tests {
             for body in bodies {
                 assembly.handle_shard(
                     Instant::ZERO,
+                    NodeId(2),
                     &Shard { publisher: NodeId(publisher), body, index: 0, sealed },
                 );
             }
@@ -258,6 +259,6 @@ mod tests {
         bring(2, 0..40_000);
         // The true body, and then all that a 25 Gbit/s link brings in 3 ms.
         bring(1, 0..10_000);
-        assert!(matches!(assembly.awaited(NodeId(1), 0), Awaited::Key([_])));
+        assert!(matches!(assembly.awaited(NodeId(1), 0), Awaited::Key(Some(shards)) if shards.len() == 1));
     }
 }

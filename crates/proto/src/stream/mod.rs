@@ -3,6 +3,7 @@
 pub(crate) mod assembly;
 pub(crate) mod ceiling;
 pub(crate) mod embargo;
+pub(crate) mod shards;
 pub(crate) mod shelf;
 
 mod forks;

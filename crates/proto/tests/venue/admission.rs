@@ -13,11 +13,11 @@ use crate::arena::{Arena, take_work};
 use crate::net::{id, key, member, ms, roster};
 
 const COLLUDERS: Range<usize> = 0..30;
-const HONEST: usize = 50;
-const PUBLISHER: usize = 51;
+pub const HONEST: usize = 50;
+pub const PUBLISHER: usize = 51;
 const SECONDS: u64 = 4;
 
-fn arena() -> Arena {
+pub fn arena() -> Arena {
     let mut arena = Arena::new((0..200).map(member).collect());
     assert!((0..arena.me).all(|peer| arena.shake_hands(peer)));
     arena.frames.clear();
@@ -25,7 +25,7 @@ fn arena() -> Arena {
     arena
 }
 
-fn batch(arena: &Arena, publisher: usize, signer: usize, previous: Place, order_bytes: usize) -> Batch {
+pub fn batch(arena: &Arena, publisher: usize, signer: usize, previous: Place, order_bytes: usize) -> Batch {
     let mut draft = Draft::default();
     draft.push(OrderId(previous.end.0.into()), &vec![0; order_bytes]);
     let header =
@@ -33,12 +33,12 @@ fn batch(arena: &Arena, publisher: usize, signer: usize, previous: Place, order_
     draft.sign::<Production>(header, &key(signer), "test")
 }
 
-fn send_copy(arena: &mut Arena, batch: &Batch) {
+pub fn send_copy(arena: &mut Arena, batch: &Batch) {
     let from = batch.header().publisher.index();
     Piece::cut(batch).for_each(|piece| arena.send(from, &Frame::Copy { piece }.to_bytes()));
 }
 
-fn arena_with_history() -> Arena {
+pub fn arena_with_history() -> Arena {
     let (mut arena, mut previous) = (arena(), Place::default());
     for _ in 0..300 {
         let batch = batch(&arena, PUBLISHER, PUBLISHER, previous, 4000);

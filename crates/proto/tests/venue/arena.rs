@@ -23,6 +23,8 @@ pub struct Work {
     pub answers: u64,
     pub signatures: u64,
     pub notes: u64,
+    /// Of datagrams and of shards.
+    pub seals_tried: u64,
     /// The flow, as the estimator has been told of it.
     pub orders: u64,
 }
@@ -71,6 +73,7 @@ impl Suite for Counted {
         Production::seal(cipher, nonce, header, text)
     }
     fn open(cipher: &Self::Cipher, nonce: [u8; 12], header: &[u8], sealed: &mut [u8]) -> bool {
+        count(|work| work.seals_tried += 1);
         Production::open(cipher, nonce, header, sealed)
     }
     fn sign(key: &SecretKey, digest: &Hash) -> Signature {
