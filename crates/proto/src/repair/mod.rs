@@ -114,7 +114,7 @@ impl Repair {
             roster.member(publisher).is_none()
                 || streams.is_barred(publisher)
                 || has_changed_key
-                    && !streams.head_receipt(publisher).is_some_and(|it| it.is_signed::<S>(roster))
+                    && !streams.store.last(publisher).is_some_and(|it| it.receipt().is_signed::<S>(roster))
         };
         let anchor = streams.anchor_for(publisher, header.end());
         if streams.frontier(publisher).is_some()

@@ -261,6 +261,16 @@ impl<L: Store> Streams<L> {
         self.waiting.iter(publisher).next().map(|checked| &checked.batch)
     }
 
+    /// As `batch_after`, but None also while a slow disk is being read. Any read that a peer's word sets off goes this way.
+    pub fn prompt_batch_after(&self, publisher: NodeId, end: Sequence) -> Option<Batch> {
+        let mut first = None;
+        _ = self.store.read_promptly(publisher, end, &mut |batch| {
+            first = Some(batch);
+            ControlFlow::Break(())
+        });
+        first
+    }
+
     /// As `try_batch_after`, for callers that do nothing without the batch, and conclude nothing from its absence.
     pub fn batch_after(&self, publisher: NodeId, end: Sequence) -> Option<Batch> {
         self.try_batch_after(publisher, end).ok().flatten()
@@ -276,10 +286,6 @@ impl<L: Store> Streams<L> {
         Ok(first)
     }
 
-    pub fn batch_ending(&self, publisher: NodeId, end: Sequence) -> Option<Batch> {
-        self.batch_after(publisher, end - 1).filter(|batch| batch.header().end() == end)
-    }
-
     pub fn is_in_chain(&self, publisher: NodeId, place: Place) -> Result<bool, Unreadable> {
         Ok(place.end == Sequence::ZERO
             || self
@@ -287,7 +293,10 @@ impl<L: Store> Streams<L> {
                 .is_some_and(|it| it.receipt().place() == place || it.header().previous == place))
     }
 
+    /// A log keeps its heads in memory. One that a chain has gone back to may have to wait for the disk, and is then None.
     pub fn head_receipt(&self, publisher: NodeId) -> Option<Receipt> {
-        Some(self.batch_ending(publisher, self.head(publisher).end)?.receipt())
+        let head = self.head(publisher);
+        Some(self.prompt_batch_after(publisher, head.end - 1)?.receipt())
+            .filter(|it| it.header.end() == head.end)
     }
 }

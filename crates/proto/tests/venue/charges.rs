@@ -4,8 +4,9 @@ use evencast_proto::Production;
 use evencast_proto::batch::Place;
 use evencast_proto::wire::body::{Shape, body_name, seal_shards};
 use evencast_proto::wire::{BodyKey, Frame, Shard, Watch};
+use evencast_types::Sequence;
 
-use crate::admission::{HONEST, PUBLISHER, arena, batch};
+use crate::admission::{HONEST, PUBLISHER, arena, arena_with_history, batch, send_copy};
 use crate::arena::{Arena, take_work};
 use crate::net::{id, ms};
 
@@ -73,4 +74,37 @@ fn junk_under_an_honest_body_costs_its_key_one_try_for_each_sender() {
     arena.send(PUBLISHER, &Frame::Key { key, has_relays: true }.to_bytes());
     let work = take_work();
     assert_eq!((work.orders, work.seals_tried), (1, 1 + 30 + shape.needed as u64));
+}
+
+/// The batches that 1,000 receipts in a second have read, from a log whose past is on the disk.
+fn reads_for_receipts(is_slow: bool) -> usize {
+    let mut arena = arena_with_history();
+    let store = arena.core.store_mut();
+    (store.is_cold, store.is_slow) = (true, is_slow);
+    store.reads.take();
+    for it in 0..1000 {
+        let previous = Place { end: Sequence(1 + it % 200), ..Place::default() };
+        let receipt = batch(&arena, PUBLISHER, FALSE, previous, 10).receipt();
+        arena.send(FALSE, &Frame::Receipt { receipt: Box::new(receipt) }.to_bytes());
+        arena.run(ms(1));
+    }
+    arena.core.store().reads.take().len()
+}
+
+#[test]
+fn receipts_never_wait_for_a_slow_disk_and_get_few_searches_of_a_quick_one() {
+    assert_eq!(reads_for_receipts(true), 0);
+    let reads = reads_for_receipts(false);
+    assert!((1..40).contains(&reads), "{reads}");
+}
+
+#[test]
+fn batches_that_do_not_follow_their_head_never_wait_for_a_slow_disk() {
+    let mut arena = arena_with_history();
+    arena.core.store_mut().is_slow = true;
+    arena.core.store().reads.take();
+    let previous = Place { end: Sequence(300), ..Place::default() };
+    let stray = batch(&arena, PUBLISHER, PUBLISHER, previous, 10);
+    send_copy(&mut arena, &stray);
+    assert_eq!(arena.core.store().reads.take(), []);
 }
