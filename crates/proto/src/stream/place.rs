@@ -5,6 +5,7 @@ use std::time::Duration;
 use evencast_types::{Arrival, LATE_AFTER, NodeId, Now, Sequence};
 
 use super::{Change, Checked, Streams};
+use crate::admission::pace::Timing;
 use crate::context::Context;
 use crate::crypto::Suite;
 use crate::store::{Record, Store, Word};
@@ -13,6 +14,8 @@ use crate::wire::fork::Fork;
 
 /// A fetched batch whose instant is farther from now than this is history.
 const HISTORY_AFTER: Duration = Duration::from_secs(1);
+/// By this long after its return, a node has heard from the tape or its peers what it has missed.
+const LATELY: Duration = Duration::from_secs(10);
 /// The most waiting batches that go in one step, so that a filled hole does not hold up other publishers.
 const MOST_DRAINED: usize = 128;
 
@@ -40,8 +43,12 @@ impl<L: Store> Streams<L> {
                 || it.held_by_most.get(&publisher).is_some_and(|&held| end <= held)
         };
         if checked.timed || !is_past(self) {
-            let stream = &mut self.streams[publisher.index()];
-            stream.allowance.charge(now.mono, rules, &checked.batch, is_history(now, checked));
+            let timing = match is_history(now, checked) {
+                false => Timing::Live,
+                true if self.present_since.is_none_or(|since| now.mono < since + LATELY) => Timing::Missed,
+                true => Timing::Backdated,
+            };
+            self.streams[publisher.index()].allowance.charge(now.mono, rules, &checked.batch, timing);
         }
     }
 

@@ -1,14 +1,15 @@
 //! A member sends little, and means it to cause much. These count the work that it gets.
 
 use evencast_proto::Production;
-use evencast_proto::batch::Place;
+use evencast_proto::batch::{Draft, Header, Place};
 use evencast_proto::wire::body::{Shape, body_name, seal_shards};
-use evencast_proto::wire::{BodyKey, Frame, Shard, Watch};
-use evencast_types::Sequence;
+use evencast_proto::wire::{BodyKey, Frame, Piece, Shard, Watch};
+use evencast_types::{OrderId, Sequence};
 
 use crate::admission::{HONEST, PUBLISHER, arena, arena_with_history, batch, send_copy};
 use crate::arena::{Arena, take_work};
-use crate::net::{id, ms};
+use crate::net::{Net, id, key, ms};
+use crate::withdrawals::{self, head};
 
 const FALSE: usize = 0;
 const JUNK: [u8; 1180] = [0; 1180];
@@ -107,4 +108,34 @@ fn batches_that_do_not_follow_their_head_never_wait_for_a_slow_disk() {
     let stray = batch(&arena, PUBLISHER, PUBLISHER, previous, 10);
     send_copy(&mut arena, &stray);
     assert_eq!(arena.core.store().reads.take(), []);
+}
+
+/// The publisher has a node ask for 15,000 batches that are dated an hour ago, and sends them in half a second.
+#[test]
+fn backdated_batches_keep_near_the_limit_on_batches() {
+    let mut net = Net::new(4, 1).started();
+    net.run(ms(11_000));
+    let (mut previous, instant) = (head(&mut net, 2), net.clock(0).wall - ms(3_600_000));
+    let sign = |_| {
+        let mut draft = Draft::default();
+        draft.push(OrderId(previous.end.0.into()), b"");
+        let header = Header { publisher: id(0), previous, first: previous.end, count: 1, instant };
+        let batch = draft.sign::<Production>(header, &key(0), "test");
+        previous = batch.receipt().place();
+        batch
+    };
+    let chain = Vec::from_iter((0..15_000).map(sign));
+    net.passes = Box::new(|from, to| from != 2 || to == 0);
+    net.tape_passes = Some(Box::new(|_, _| false));
+    withdrawals::send_copy(&mut net, 2, &chain[chain.len() - 1]);
+    net.run(ms(300));
+    for part in chain.chunks(300) {
+        for piece in part.iter().flat_map(Piece::cut) {
+            net.send_frames(0, 2, &Frame::Repair { piece }.to_bytes());
+        }
+        net.run(ms(10));
+    }
+    net.run(ms(100));
+    let taken = net.handed_over(2, 0).len();
+    assert!((4000..6500).contains(&taken), "{taken}");
 }
