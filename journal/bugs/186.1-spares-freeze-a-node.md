@@ -1,4 +1,4 @@
-# 186.1: One member's spares freeze a node for seconds, and so stop the tape (open, no test in CI)
+# 186.1: One member's spares freeze a node for seconds, and so stop the tape
 
 A model found it by reading, and showed it on unchanged daemons with [one false member](../checking-the-cores-guards.md). It breaks "Colluders cannot make an honest peer late, or stop it".
 
@@ -8,6 +8,6 @@ A model found it by reading, and showed it on unchanged daemons with [one false 
 
 **Elsewhere, by reading.** `feed` sorts, copies and tries every waiting shard when a key comes, and nobody is charged unless the body decodes. `take_back` does that again. Any member can add such shards under an honest publisher's body once it has seen the name.
 
-**Proposed fix.** Keep at most a few shards of one body from each sender, and at most one of each index from each. Hash a shard once, when it comes. Keep few reserves for each publisher, refuse a spare whose shard was refused, and charge the publisher for judging it.
+**Fix.** A body keeps one shard of each index from each sender, and no more of a sender's than give any batch (stream/shards.rs). Once one of a sender's shards has proved false, neither a key nor a spare tries its others. A shard is hashed at most once. The publisher pays for each judging from a new account, which its signed batches refill, and a spare that it cannot pay for is passed on unjudged, within its allowance. A publisher has at most 512 reserves at a node. [The options](../charging-for-spares-receipts-and-history.md) has what was turned down.
 
-**Test.** `tests/open_bugs/member_finds/spares_freeze_a_node.py`.
+**Test.** Three tests in crates/proto/tests/venue/charges.rs count the bytes that are hashed and the seals that are tried. With the skipping, the remembered hashes and the charge switched off, they counted 24 MB where there are now 1,180 bytes, 14 MB where there are under 4, and 366 seals where there are 36.

@@ -1,4 +1,4 @@
-# 186.4: A member's receipts make the core thread wait for the disk (open, no test in CI)
+# 186.4: A member's receipts make the core thread wait for the disk
 
 A model found it by reading, and showed it on unchanged daemons with [one false member](../checking-the-cores-guards.md). It breaks "Colluders cannot make an honest peer late, or stop it".
 
@@ -8,6 +8,8 @@ A model found it by reading, and showed it on unchanged daemons with [one false 
 
 **Elsewhere, by reading.** `handle_heads` reads a head's receipt in the same way for any pong whose print differs, and a quiet publisher's head is on the disk. `make_way`, `rewind` and `place` read there too when a member forks.
 
-**Proposed fix.** Answer a receipt only from memory or by `read_promptly`, since it is only a hint. Give the core no waiting read that a peer can cause, and charge the time that a read really took.
+**Fix.** Receipts and `head_receipt` read by `read_promptly`. A receipt for a batch that is not in memory can only be half of a proof, so it costs its sender as much as a proof's check, which allows about 25 a second in a venue of six. While the disk is slow, such a receipt may find no fork. The tape still decides what stands.
 
-**Test.** `tests/open_bugs/member_finds/receipts_make_the_core_wait_for_the_disk.py`.
+`make_way` and `rewind` still wait for the log, since they must be exact. Only the tape sets them off, at most a few times in a block for one chain. A quiet publisher's head was never on the disk, since the index keeps it, unless its chain had gone back. [The options](../charging-for-spares-receipts-and-history.md) has what was turned down.
+
+**Test.** Two tests in crates/proto/tests/venue/charges.rs count the batches that are read. Without the fix, 1,000 receipts read 863 from a slow disk, and now none.

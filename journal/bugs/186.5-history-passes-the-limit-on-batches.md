@@ -1,4 +1,4 @@
-# 186.5: One member's false history takes most of a node's core thread (open, no test in CI)
+# 186.5: One member's false history takes most of a node's core thread
 
 A model found it by reading, and showed it on unchanged daemons with [one false member](../checking-the-cores-guards.md). Bug 2.17 admits a third of that thread for four colluders.
 
@@ -6,6 +6,6 @@ A model found it by reading, and showed it on unchanged daemons with [one false 
 
 **Cause.** `Allowance::charge` (crates/proto/src/admission/pace.rs) lets history come 32 times as fast, and the publisher's own date says what is history. The pace that holds history to the rate in the long run counts only orders and bytes, and not the signature of each batch. So the limit of 1,000 batches a second becomes 32,000, for as long as the member likes. Rations do not apply, since they go only to publishers of timed batches. Fetched pieces also wait in a backlog for nothing. By arithmetic, two such members fill the thread, and their batches all go on the tape.
 
-**Proposed fix.** Charge the `history` pace the greater of the orders' cost and the signature's. Its burst then still allows 120,000 batches, so also give the higher speed only to a node that was away, or for batches that the tape or most peers have.
+**Fix.** History that neither the tape nor most peers vouch for comes at a replay's speed only out of a bucket of signatures, which gains 1,000 a second. It holds 120,000 for 10 s after a node's return, and otherwise 4,000. Beyond that, history counts against the limit of timed batches, so a publisher gets about 2,000 a second in the long run, and not 32,000. Fetched pieces that are over their publisher's rate pay for their place in a backlog. Rations still do not count history. [The options](../charging-for-spares-receipts-and-history.md) has what was turned down.
 
-**Test.** `tests/open_bugs/member_finds/history_passes_the_limit_on_batches.py`.
+**Test.** `backdated_batches_keep_near_the_limit_on_batches` in crates/proto/tests/venue/charges.rs. Without the fix, the node took all of its 15,000 batches in half a second.
