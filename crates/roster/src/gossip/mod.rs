@@ -6,6 +6,7 @@ mod handovers;
 mod letters;
 mod poll;
 mod transfer;
+mod turns;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -20,13 +21,15 @@ pub use self::handovers::Handovers;
 pub use self::letters::{Contact, Letters, is_letter};
 use self::poll::{Poll, Sample};
 use self::transfer::{Fetch, HANDOVERS, Shelf};
+use self::turns::Turns;
 use crate::amendment::Amendment;
 use crate::chain::{Chain, Refusal};
 use crate::signature::Digest;
 
 /// With 15% silent, news then misses about one node in a million, who hears within a round or two.
 const FAN_OUT: usize = 16;
-/// Most members may be absent, so news also goes to so many clerks, and one round in so many goes to a clerk.
+/// Most members may be absent, so news also goes to so many clerks, and one round in so many goes to a clerk. A clerk,
+/// and a node that was handed the news, tell every clerk.
 const CLERKS_TOLD: usize = 3;
 const ROUND: Duration = Duration::from_secs(1);
 /// News that comes sooner after the last is told with the next.
@@ -82,8 +85,10 @@ pub struct Gossip {
     fetches: BTreeMap<NodeId, Fetch>,
     polls: BTreeMap<NodeId, Poll>,
     sample: Sample,
-    /// The peer of this round. Only it may begin a large fetch, so peers cannot fill this node's memory at will.
+    /// The peer of this round. It may begin a large fetch out of turn, however many others wait.
     drawn: Option<NodeId>,
+    turns: Turns,
+    started: Instant,
     trusts_peers: bool,
     me: Option<NodeId>,
     in_office: Option<u32>,
@@ -97,6 +102,7 @@ pub struct Gossip {
     next_round: Instant,
     told_news: Option<Instant>,
     has_news: bool,
+    is_source_of_news: bool,
     notes: VecDeque<(NodeId, Vec<u8>)>,
 }
 
@@ -113,6 +119,8 @@ impl Gossip {
             polls: BTreeMap::new(),
             sample: Sample::default(),
             drawn: None,
+            turns: Turns::default(),
+            started: now,
             trusts_peers: false,
             me: None,
             in_office: None,
@@ -124,6 +132,7 @@ impl Gossip {
             next_round: now,
             told_news: None,
             has_news: false,
+            is_source_of_news: false,
             notes: VecDeque::new(),
         }
     }
@@ -162,6 +171,13 @@ impl Gossip {
     /// For amendments that need no poll, such as those in the node's own venue file. What came before a refusal stands.
     pub fn adopt(&mut self, amendments: &[Amendment]) -> Result<(), Refusal> {
         let before = self.chain.number();
+        let outcome = self.extend(amendments);
+        self.is_source_of_news |= self.chain.number() > before && self.me.is_some();
+        outcome
+    }
+
+    fn extend(&mut self, amendments: &[Amendment]) -> Result<(), Refusal> {
+        let before = self.chain.number();
         let outcome = self.chain.extend(amendments);
         let number = self.chain.number();
         if number > before {
@@ -172,6 +188,7 @@ impl Gossip {
             self.shelf.stock(&self.chain);
             self.polls.retain(|_, poll| poll.tip().number > number);
             self.fetches.retain(|_, fetch| !(before + 1..=number).contains(&fetch.first));
+            self.turns = Turns::default();
             self.has_news = true;
         }
         outcome
@@ -222,22 +239,25 @@ impl Gossip {
         let tells_news = self.has_news && self.told_news.is_none_or(|at| now >= at + NEWS_EVERY);
         if tells_news || now >= self.next_round {
             self.next_round = now + ROUND;
+            let all = self.all_clerks();
             let (members, clerks) = match tells_news {
+                true if self.is_source_of_news || self.is_clerk() => (FAN_OUT, all.len()),
                 true => (FAN_OUT, CLERKS_TOLD),
                 false if self.rng.random_ratio(1, CLERKS_TOLD as u32) => (0, 1),
                 false => (1, 0),
             };
             let mut drawn: Vec<_> = self.peers.choose_multiple(&mut self.rng, members).copied().collect();
-            let all =
-                BTreeSet::from_iter(self.chain.terms().clerk_ids().chain(self.clerks_of(self.in_office)));
             let others = all.into_iter().filter(|it| !drawn.contains(it));
             drawn.extend(others.choose_multiple(&mut self.rng, clerks));
             self.drawn = drawn.first().copied();
-            drawn.into_iter().for_each(|peer| self.tell(peer, false));
+            // The answer of the peer whose turn it is begins its fetch again.
+            for peer in drawn.into_iter().chain(self.turns.next_round()) {
+                self.tell(peer, false);
+            }
             self.seek_handovers(now);
         }
         if tells_news {
-            (self.has_news, self.told_news) = (false, Some(now));
+            (self.has_news, self.is_source_of_news, self.told_news) = (false, false, Some(now));
             self.peers = self.chain.terms().ids().collect();
         }
         self.fetches.retain(|_, fetch| now < fetch.due || !fetch.is_hopeless());
@@ -291,6 +311,15 @@ impl Gossip {
         found.flat_map(|it| &it.clerks).map(|it| it.id).collect()
     }
 
+    /// Those that the roster names, and those in office.
+    fn all_clerks(&self) -> BTreeSet<NodeId> {
+        self.chain.terms().clerk_ids().chain(self.clerks_of(self.in_office)).collect()
+    }
+
+    fn is_clerk(&self) -> bool {
+        self.me.is_some_and(|me| self.all_clerks().contains(&me))
+    }
+
     fn has(&self, tip: Tip) -> bool {
         tip == self.tip_up_to(tip.number)
     }
@@ -342,7 +371,7 @@ impl Gossip {
 
     /// Says whether `peer` may begin a large fetch. The slowest gives way, so that stalling holds no place for long.
     fn make_room(&mut self, now: Instant, peer: NodeId) -> bool {
-        let may_begin = self.trusts_peers || self.drawn == Some(peer);
+        let may_begin = self.trusts_peers || self.drawn == Some(peer) || self.turns.take(peer);
         let large = || self.fetches.iter().filter(|(_, fetch)| fetch.is_large());
         if may_begin && large().count() >= MOST_LARGE_FETCHES {
             let slowest = large().min_by_key(|(_, fetch)| fetch.bytes_per_s(now)).map(|(&peer, _)| peer);
@@ -371,6 +400,7 @@ impl Gossip {
         }
         let sample = self.sample.members(now, &self.chain, &mut self.rng);
         let mut poll = Poll::new(now, amendments, sample, &self.chain, &self.clerks_of(self.in_office));
+        poll.spares_clerks = !self.is_clerk();
         if self.polls.values().all(|other| other.tip() != poll.tip()) {
             self.notes.extend(poll.ask(now));
             self.polls.insert(from, poll);
@@ -379,7 +409,9 @@ impl Gossip {
     }
 
     fn close_polls(&mut self, now: Instant) -> Result<(), Refusal> {
-        let closed: Vec<_> = self.polls.extract_if(.., |_, poll| poll.is_over(now)).collect();
+        let (me, started) = (self.me, self.started);
+        let is_over = |poll: &Poll| poll.is_over(now) || poll.is_unopposed(now, me, started);
+        let closed: Vec<_> = self.polls.extract_if(.., |_, poll| is_over(poll)).collect();
         let close = |(from, poll): (NodeId, Poll)| match poll.is_won(self.me) {
             true => self.adopt_from(from, &poll.amendments),
             false => {
@@ -391,7 +423,7 @@ impl Gossip {
     }
 
     fn adopt_from(&mut self, peer: NodeId, amendments: &[Amendment]) -> Result<(), Refusal> {
-        self.adopt(amendments)?;
+        self.extend(amendments)?;
         // Its answer shows whether it has more.
         self.tell(peer, false);
         Ok(())

@@ -49,6 +49,8 @@ pub(super) struct Poll {
     committees: [Vec<NodeId>; 2],
     /// Of both.
     clerks: BTreeSet<NodeId>,
+    /// Whether the clerks are asked only if the sample is slow to settle it. The clerks themselves are too few to matter.
+    pub spares_clerks: bool,
     /// Whether each member that has answered agrees.
     answers: BTreeMap<NodeId, bool>,
     pub due: Instant,
@@ -78,6 +80,7 @@ impl Poll {
             sample,
             committees,
             clerks,
+            spares_clerks: true,
             answers: BTreeMap::new(),
             due: now,
             began: now,
@@ -92,9 +95,8 @@ impl Poll {
     pub fn ask(&mut self, now: Instant) -> impl Iterator<Item = (NodeId, Vec<u8>)> {
         self.due = now + PATIENCE;
         let note = encode(&Note::Ask { number: self.tip().number });
-        // The clerks are spared unless the sample is slow to settle it.
-        let is_slow = now >= self.began + PATIENCE;
-        let clerks = self.clerks.iter().filter(move |_| is_slow).filter(|it| !self.sample.contains(it));
+        let asks_clerks = !self.spares_clerks || now >= self.began + PATIENCE;
+        let clerks = self.clerks.iter().filter(move |_| asks_clerks).filter(|it| !self.sample.contains(it));
         let silent = self.sample.iter().chain(clerks).filter(|it| !self.answers.contains_key(it));
         silent.map(move |&member| (member, note.clone()))
     }
@@ -146,6 +148,14 @@ impl Poll {
     /// Half of the sample settles it at once.
     pub fn is_over(&self, now: Instant) -> bool {
         self.has_half(0) || now >= self.began + LONGEST || 2 * self.tally(&self.sample).1 >= self.sample.len()
+    }
+
+    /// Whether the clerks agree, and every member that runs has had the time to object and has not. A node that has only
+    /// just `started` cannot know that, since it has yet to greet them.
+    pub fn is_unopposed(&self, now: Instant, me: Option<NodeId>, started: Instant) -> bool {
+        now >= self.began.max(started + LONGEST) + PATIENCE
+            && self.answers.values().all(|&agrees| agrees)
+            && self.has_clerks(me)
     }
 
     /// Where every member is asked, luck plays no part, so a third will do. That counts this node, which never answers.
