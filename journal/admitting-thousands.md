@@ -101,7 +101,7 @@ At first `sign` insisted on approvals only once a proposal had an approval or a 
 
 We had also missed that only an approver could sign on sight, so an approver's absence could still block both rosters. Any signer now can, since as many as could enact the admission have reviewed it. So whoever can sign a revocation can first finish the admission.
 
-Any other change can still be signed in one pass, and takes its number from its first signature. A `vouch` or a `move` whose review may take long can be approved first.
+Any other change can still be signed in one pass, and takes its number from its first signature. A `vouch` or a `move` whose review may take long can be approved first. [Later](taking-a-right-away.md#a-half-signed-change), every change came to need approvals.
 
 ## One set of commands
 

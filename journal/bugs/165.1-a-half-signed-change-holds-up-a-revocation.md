@@ -1,7 +1,7 @@
-# 165.1: A half-signed change holds up a revocation (open, no test in CI)
+# 165.1: A half-signed change holds up a revocation
 
-A change that admits nobody is signed in one pass, and each signature binds its signer to that roster's number. With 3 of 4, two signatures on a change of the rules leave only two signers free, so a revocation waits until that change is finished. With 3 of 3, one signature does it. If the other signers reject the change, the way out is `sign --instead`, which trusts whoever holds the first signatures not to complete them.
+A model found it on release 0.5.0. A change that admitted nobody was signed in one pass, and each signature binds its signer to that roster's number. With 3 of 4, two signatures on a change of the rules left only two signers free, so a revocation waited until that change was finished. With 3 of 3, one signature did it. Another model saw that an admission which shared its proposal with a `rekey` request or a `firm` needed no approvals either.
 
-[Approvals](../admitting-thousands.md#an-admission-that-waits) would prevent this if every change needed them. We did not do that, because every change would then go round the signers twice, and the steps of the released manual would stop working. A `vouch` or a `move`, which waits for a provider, can be approved first.
+**The fix.** Every proposal now waits for approvals, unless it only revokes keys or removes members. New signers sign before the present ones, since one who never signs would leave the roster half signed for good. A revocation follows any roster that has overtaken it. [The decision](../taking-a-right-away.md#a-half-signed-change) has the cost.
 
-One part is fixed. `venue revoke` used to fail while `proposal.toml` had such a change with an approval or a signature, and advised deleting it. It now writes `revocation.toml`, which `a_change_that_admits_nobody_does_not_stop_a_revocation_from_being_proposed` tests.
+**The tests** are the first three of tests/operate/urgent.rs.

@@ -49,7 +49,7 @@ def case_full_proposal_cannot_be_signed():
 
     too_many = bisect.bisect_left(range(len(tables) + 1), True, lo=1, key=is_refused)
     need(400 < too_many <= len(tables) and not is_refused(too_many - 1), f"a limit, and not {too_many}")
-    assert sign("abcd")
+    assert sign("abcdabc")
 
 
 def case_other_roster_counts_as_agreed():

@@ -83,6 +83,22 @@ fn requests_that_a_trusted_provider_has_covered_need_no_questions() {
 }
 
 #[test]
+fn a_renewal_keeps_the_facts_that_hold_a_credit_down_and_shows_what_it_changes() {
+    let (venue, _) = with_provider(1);
+    let ours = "--slow-hop-us 3000 --anchor 203.0.113.9=100 --last-router 203.0.113.7";
+    enact(
+        &venue,
+        &format!("vouch 198.18.0.0/27 --gateway 198.18.0.1 --last-link-us 30 {ours} --checked 2026-01-01"),
+    );
+    let proposed = venue.ok(&format!("{REQUESTS} sites.statement"));
+    let (new, old) = proposed.split_once("; it was ").expect(&proposed);
+    let facts =
+        ["3000 us late", "203.0.113.1 at 40 us, with the anchor 203.0.113.9 at 100 us", "router 203.0.113.7"];
+    assert!(facts.iter().all(|it| new.contains(it)), "{proposed}");
+    assert!(new.contains("last link of 40 us") && old.contains("last link of 30 us"), "{proposed}");
+}
+
+#[test]
 #[ignore = "times the commands, for journal/admitting-thousands.md"]
 fn four_thousand_requests_make_one_roster() {
     admit(4000);
@@ -169,7 +185,7 @@ fn an_admission_that_has_a_signature_is_finished_at_once_and_the_revocation_foll
     fs::copy(venue.path("revocation.toml"), venue.path("spent.toml")).unwrap();
     assert!(sign_and_submit(&venue, "revocation.toml").contains("roster 4"));
     assert_eq!(numbers_signed(&venue, "s1"), ["2", "3", "4"]);
-    assert!(venue.fails("venue sign spent.toml --key s2.key").contains("does not follow"));
+    assert!(venue.fails("venue sign spent.toml --key s2.key").contains("roster 4 has been submitted"));
 }
 
 /// These are the steps of the last release's manual.

@@ -221,3 +221,19 @@ fn running_nodes_set_given_up_blocks_aside_by_themselves_and_keep_the_rest() {
     venue.wait_for_tape(&["a", "b"], &["stands", "given-up", "after"]);
     venue.shell("ls a/tape/given-up-by-roster-*/*.tape b/tape/given-up-by-roster-*/*.tape");
 }
+
+#[test]
+fn the_last_founder_is_removed_only_once_a_member_that_stays_has_the_history() {
+    let mut venue = Venue::started(&["a"]);
+    venue.ok("venue found");
+    venue.publish("a", "old");
+    venue.add("b");
+    for options in ["", "--config a.toml", "--config b.toml"] {
+        assert!(venue.fails(&format!("venue remove a {options}")).contains("a member that stays"));
+    }
+    venue.start("b");
+    wait_until(|| {
+        venue.status("b")["peers_up"] == 1 && venue.run("venue remove a --config b.toml").status.success()
+    });
+    venue.wait_for_orders("b", &["old"]);
+}

@@ -26,6 +26,7 @@ mod sites;
 mod tape;
 mod trials;
 mod upgrade;
+mod urgent;
 mod venue;
 mod wires;
 mod writers;

@@ -18,7 +18,7 @@ fn a_revocation_to_a_key_that_the_member_has_or_had_is_refused() {
     let venue = founded();
     let new = venue.ok("keygen new.key");
     venue.ok("venue --config c.toml rekey new.key");
-    venue.ok("venue propose requests c-rekey.request");
+    enact(&venue, "requests c-rekey.request");
     assert!(venue.fails(&format!("venue propose revoke c {new}")).contains("has or had the key"));
 
     let unsigned = Venue::new(&["a"]);
@@ -50,8 +50,10 @@ fn a_file_adds_to_an_open_proposal_and_undoes_none_of_it() {
 fn a_proposal_that_another_roster_has_overtaken_is_not_overwritten() {
     let venue = founded();
     venue.ok(&format!("venue propose --out open.toml revoke c {}", venue.ok("keygen new.key")));
+    venue.ok("venue propose --out lost.toml clerks a b");
     enact(&venue, "remove b");
-    assert!(venue.fails("venue propose --out open.toml reseed").contains("replaces node 3's key"));
+    assert!(venue.ok("venue propose --out open.toml reseed").contains("replaces node 3's key"));
+    assert!(venue.fails("venue propose --out lost.toml reseed").contains("names as the clerks"));
 }
 
 #[test]
@@ -71,6 +73,7 @@ fn a_key_signs_one_roster_of_a_number_by_whatever_name_and_however_many_at_once(
     let venue = founded();
     venue.shell("ln -s s1.key link.key && mkdir 0 1 2 3 4 5 6 7");
     (0..8).for_each(|n| drop(venue.ok(&format!("venue propose --out {n}/p.toml reseed"))));
+    (0..8).for_each(|n| drop(venue.ok(&format!("venue approve {n}/p.toml --key s2.key"))));
     let sign = |n: usize| format!("venue sign {n}/p.toml --key {}.key", ["s1", "link"][n % 2]);
     assert_eq!(at_once(&venue, (0..8).map(sign)).iter().filter(|&&is_signed| is_signed).count(), 1);
 }
@@ -114,7 +117,7 @@ fn a_second_file_does_not_take_back_a_rule_that_the_first_has_changed() {
 fn a_file_does_not_bring_back_a_signer_an_anchor_or_a_site_that_the_proposal_has_taken_away() {
     let (venue, site) = (founded(), "192.0.2.0/25");
     venue.ok(&format!("venue propose vouch {site} --anchor 203.0.113.1=2600 --anchor 203.0.113.2=9000"));
-    ["s1", "s2"]
+    ["s1", "s2", "s1"]
         .iter()
         .for_each(|name| drop(venue.ok(&format!("venue sign --provider-asked --key {name}.key"))));
     venue.ok("venue submit");
@@ -240,7 +243,9 @@ fn a_signer_remembers_what_it_signed_though_its_list_has_lost_a_line_end() {
     for file in ["one.toml", "other.toml"] {
         venue.ok(&format!("venue propose --out {file} reseed"));
     }
-    venue.ok("venue sign one.toml --key s1.key");
+    for (file, signer) in [("one", "s2"), ("other", "s2"), ("one", "s1")] {
+        venue.ok(&format!("venue sign {file}.toml --key {signer}.key"));
+    }
     assert!(venue.fails("venue sign other.toml --key s1.key").contains("has signed another roster"));
 }
 
@@ -413,4 +418,28 @@ fn a_landmark_that_the_second_release_allowed_blocks_no_change_of_signers() {
     fs::write(venue.path("venue.toml"), format!("{text}{site}\n{signers}\n")).unwrap();
     let shown = venue.ok(&format!("venue propose signers --threshold 1 {}", venue.ok("keygen new.key")));
     assert!(shown.contains("makes the signers"), "{shown}");
+}
+
+#[test]
+fn an_exported_file_that_has_lost_its_comments_or_its_origin_undoes_nothing() {
+    let venue = founded();
+    let export = |file: &str, edit: &str| {
+        venue.ok(&format!("venue export --editable {file}"));
+        venue.shell(&format!("sed -i 's/^max_delay_ms.*/max_delay_ms = 100/; /^#/d; {edit}' {file}"));
+    };
+    let as_release_0_5_0 = r#"s/^exported_from = "\(.*\)"/# Keep this line. Exported from roster \1/"#;
+    let edits = [("bare", ""), ("unknown", "/^exported_from/d"), ("older", as_release_0_5_0)];
+    edits.iter().for_each(|(file, edit)| export(file, edit));
+    enact(&venue, &format!("add d 127.0.0.1:7100 {}", venue.ok("keygen d.key")));
+    for (file, _) in edits {
+        assert!(
+            venue.fails(&format!("venue propose from {file}")).contains("would undo what has changed since")
+        );
+    }
+    // A file that shows that it is newer may remove that member.
+    for (file, edit) in [("fresh", ""), ("fresh-older", as_release_0_5_0)] {
+        export(file, &format!("{edit}\n/^id = 4/,$d"));
+        venue.shell(&format!("sed -i '$d' {file}"));
+        assert!(venue.ok(&format!("venue from {file} --out {file}.out")).contains("removes node 4"));
+    }
 }

@@ -87,7 +87,8 @@ fn one_party_cannot_change_a_signed_venue() {
     venue.ok("venue sign other.toml --key s2.key");
     venue.ok("venue sign copy.toml --key s3.key");
     assert!(venue.ok("venue submit other.toml copy.toml").contains("2 members, roster 2"));
-    assert!(venue.fails("venue sign --key s2.key").contains("does not follow"));
+    // The revocation that lost can follow, with none of its signatures.
+    assert!(venue.ok("venue sign --key s2.key").starts_with("roster 3 of \"test\", with 1 of the 2"));
 
     let text = fs::read_to_string(venue.path("venue.toml")).unwrap();
     fs::write(venue.path("venue.toml"), text.replace("max_delay_ms = 175", "max_delay_ms = 176")).unwrap();
@@ -273,7 +274,7 @@ fn a_roster_that_names_a_key_which_nobody_holds_is_not_taken() {
     venue.ok(&format!("venue propose signers --threshold 3 {s1} {s2} {held} {lost}"));
     ["s1", "s2", "held"].iter().for_each(|name| drop(venue.ok(&format!("venue sign --key {name}.key"))));
     assert!(venue.fails("venue submit").contains(&format!("the new signer {lost} must sign")));
-    venue.ok("venue sign --key lost.key");
+    ["lost", "s1", "s2"].iter().for_each(|name| drop(venue.ok(&format!("venue sign --key {name}.key"))));
     assert!(venue.ok("venue submit").contains("roster 2"));
 }
 

@@ -66,7 +66,7 @@ fn a_signed_venue_of_the_second_release_goes_on_from_its_files() {
         "venue propose restart-tape 0 {}",
         venue.status("fra")["tape"]["hash"].as_str().unwrap()
     ));
-    ["sign --key s2.key", "sign --key s4.key", "submit"]
+    ["sign --key s2.key", "sign --key s4.key", "sign --key s2.key", "submit"]
         .iter()
         .for_each(|it| _ = venue.ok(&format!("venue {it}")));
     NAMES.iter().for_each(|name| venue.wait_until_healthy(name));
@@ -123,6 +123,7 @@ fn a_change_of_key_that_was_half_done_under_the_second_release_is_finished_by_a_
     venue.ok("venue propose requests lon-rekey-finish.request");
     venue.ok("venue sign --key s2.key");
     venue.ok("venue sign --key s4.key");
+    venue.ok("venue sign --key s2.key");
     venue.ok("venue submit");
     assert!(!fs::read_to_string(venue.path("venue.toml")).unwrap().contains("[[rotation]]"));
     let roster = read_venue(&venue.path("venue.toml")).unwrap();
@@ -376,7 +377,7 @@ fn goes_on_from_its_tape(release: &str, cursors: &[&str]) {
     venue.stop("ams", "TERM");
     venue.start("ams");
 
-    ["sign --key s2.key", "sign --key s3.key", "submit"]
+    ["sign --key s2.key", "sign --key s3.key", "sign --key s2.key", "submit"]
         .iter()
         .for_each(|it| _ = venue.ok(&format!("venue {it}")));
     wait_until(|| venue.status("fra")["roster_number"] == 4);

@@ -113,3 +113,43 @@ fn no_venue_switches_to_a_wire_that_came_before_switching() {
         assert!(venue.fails(&format!("venue propose wire {switch}")).contains("a wire before 4"));
     }
 }
+
+#[test]
+fn nothing_that_needs_a_wire_is_enacted_before_its_block_and_no_switch_goes_back() {
+    let mut venue = Venue::new(&["a", "b"]);
+    venue.shell("sed -i '/^wire = /d' venue.toml");
+    ["a", "b"].iter().for_each(|name| venue.start(name));
+    ["a", "b"].iter().for_each(|name| venue.wait_until_recovered(name));
+    venue.ok("venue found");
+    let (far_switch, key) =
+        ("venue wire 5 --at-block 9000000 --config a.toml", venue.ok("keygen provider.key"));
+    venue.ok(far_switch);
+    let changes = [
+        "firm a b".to_owned(),
+        "share a 2".into(),
+        format!("provider {key} 192.0.2.0/24"),
+        "vouch 192.0.2.0/24 --gateway 192.0.2.1 --anchor 203.0.113.1 --inlet 203.0.113.2".into(),
+    ];
+    for change in &changes {
+        for options in ["", "--config a.toml", "--config a.toml --out next.toml"] {
+            assert!(venue.fails(&format!("venue {change} {options}")).contains("after block 9000000"));
+        }
+    }
+    venue.ok("venue propose share a 2");
+    assert!(venue.fails("venue review --no-probes --config a.toml").contains("after block 9000000"));
+    assert!(venue.fails("venue sign --key venue.toml.key --config a.toml").contains("after block 9000000"));
+
+    venue.ok("venue wire 5 --at-block 1 --config a.toml");
+    wait_until(|| venue.status("a")["wire"] == 5);
+    for change in &changes {
+        venue.ok(&format!("venue {change} --config a.toml"));
+    }
+    assert!(venue.fails(far_switch).contains("on wire 5 already"));
+}
+
+#[test]
+fn a_venue_that_began_on_a_wire_does_not_switch_to_it() {
+    let venue = Venue::new(&["a"]);
+    venue.ok("venue found");
+    assert!(venue.fails("venue propose wire 5 --at-block 9000000").contains("on wire 5 already"));
+}

@@ -17,6 +17,7 @@ from rig import (
     host,
     is_ready,
     kill,
+    need,
     nodes,
     one_way,
     pause,
@@ -110,7 +111,13 @@ def change(*words, but=None, away=None):
     if ec("venue", "propose", *words, unless="this would change nothing") is None:
         return
     ec("venue", "sign", "--key", "venue.toml.key", "--provider-asked", "--accept-late")
-    ec("venue", "submit"), log("roster", words)
+
+    # The last founder's removal takes a node that stays, and has the history.
+    def submit(*beside):
+        return ec("venue", "submit", "--venue", "venue.toml", *beside, unless="would be lost")
+
+    is_in = submit() or until(lambda: any(submit("--config", f"{n}.toml") for n in members), 90)
+    need(is_in, "a removal"), log("roster", words)
     hand_out(rng.choice(rest(but, away)))
 
 

@@ -25,13 +25,25 @@ impl Drop for DirectoryLock {
     }
 }
 
+/// For a command. If it has to wait, it says so on standard error.
 pub fn lock_directory_of(path: &Path) -> Result<DirectoryLock, FileError> {
-    take(path, File::lock).map_err(|error| FileError::new(path, error))
+    let lock = take(path, try_lock).or_else(|error| {
+        if error.kind() != ErrorKind::WouldBlock {
+            return Err(error);
+        }
+        eprintln!("note: waiting for another command that is changing the files beside {}", path.display());
+        take(path, File::lock)
+    });
+    lock.map_err(|error| FileError::new(path, error))
 }
 
 /// For a daemon, which must not wait for a command that somebody has suspended.
 pub fn try_lock_directory_of(path: &Path) -> Result<DirectoryLock, FileError> {
-    take(path, |file| Ok(file.try_lock()?)).map_err(|error| FileError::new(path, error))
+    take(path, try_lock).map_err(|error| FileError::new(path, error))
+}
+
+fn try_lock(file: &File) -> io::Result<()> {
+    Ok(file.try_lock()?)
 }
 
 fn take(beside: &Path, lock: fn(&File) -> io::Result<()>) -> io::Result<DirectoryLock> {

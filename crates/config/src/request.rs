@@ -206,15 +206,16 @@ impl Requests {
                 .and_modify(|newest: &mut Option<Date>| *newest = date.max(*newest))
                 .or_insert(date);
         }
-        let listed = BTreeSet::from_iter(roster.prefixes().iter().map(|it| it.prefix));
+        let listed = BTreeMap::from_iter(roster.prefixes().iter().map(|it| (it.prefix, it)));
         let addresses =
             roster.members().map(|it| it.address).chain(self.joinings.iter().map(|it| it.applicant.address));
         let tenants = BTreeMap::from_iter(addresses.map(|it| (stated_site(&self.statements, it), it)));
         let mut sites = Vec::new();
         for (prefix, (statement, file)) in &self.statements {
             if said.get(prefix).is_none_or(|&newest| newest < statement.site.checked) {
-                sites.push((tenants.get(&Some(*prefix)).copied(), statement.note()));
-            } else if !listed.contains(prefix) {
+                let note = listed.get(prefix).map_or_else(|| statement.note(), |it| statement.renewal_of(it));
+                sites.push((tenants.get(&Some(*prefix)).copied(), note));
+            } else if !listed.contains_key(prefix) {
                 let cause = format!(
                     "the signers have taken back {prefix} since this was stated; ask for a new statement"
                 );

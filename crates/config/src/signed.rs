@@ -11,8 +11,9 @@ use toml_edit::DocumentMut;
 use crate::edit::name_signers;
 use crate::file::{self, FileError, Source, VERSION};
 use crate::venue::{blame, marked_whole, parse_file};
-use crate::written::{WrittenSigners, founding_text};
+use crate::written::{WrittenSigners, WrittenVenue, founding_text};
 
+/// How release 0.5.0 and earlier ones named an export's roster.
 const EXPORTED_FROM: &str = "# Keep this line. Exported from roster ";
 
 /// Replaces the file in one step, and syncs it. If it already holds this founding, or lacks only its signers, its
@@ -66,18 +67,23 @@ pub fn write_draft(path: &Path, terms: &Terms) -> Result<(), FileError> {
 
 /// As `write_draft`, for a file that may lie about while other rosters are enacted.
 pub fn write_editable(path: &Path, chain: &Chain) -> Result<(), FileError> {
-    let text =
-        format!("{EXPORTED_FROM}{}, {}\n{}", chain.number(), chain.digest(), founding_text(chain.terms()));
-    file::replace(path, &marked_whole(&text))
+    let origin = format!("exported_from = \"{}, {}\"", chain.number(), chain.digest());
+    file::replace(path, &marked_whole(&format!("{origin}\n{}", founding_text(chain.terms()))))
 }
 
-/// The earlier roster of `chain` that a file was exported from, if it names one.
+/// The earlier roster of `chain` that a file was exported from. One that names signers is an export, and if it does not say
+/// of which roster, it may be as old as the founding.
 pub fn exported_from(path: &Path, chain: &Chain) -> Result<Option<Chain>, FileError> {
     let text = file::read_text(path)?;
-    let origin = text.lines().find_map(|line| line.trim().strip_prefix(EXPORTED_FROM)?.split_once(", "));
-    let Some((number, digest)) = origin.filter(|it| it.1 != chain.digest().to_string()) else {
-        return Ok(None);
+    let written: WrittenVenue = Source { path, text: &text }.parse()?;
+    let comment = || text.lines().find_map(|line| line.trim().strip_prefix(EXPORTED_FROM));
+    let Some(origin) = written.exported_from.as_deref().or_else(comment) else {
+        return Ok(written.signers.map(|_| Chain::found(chain.founding().clone())));
     };
+    let (number, digest) = origin.split_once(", ").unwrap_or((origin, ""));
+    if digest == chain.digest().to_string() {
+        return Ok(None);
+    }
     let mut earlier = Chain::found(chain.founding().clone());
     let known = number.parse().ok().and_then(|number| chain.amendments().get(..number));
     if known.is_some_and(|it| earlier.extend(it).is_ok()) && earlier.digest().to_string() == digest {

@@ -42,6 +42,7 @@ fn text_of(roster: &Roster, signers: Option<WrittenSigners>) -> String {
         name: unplaced(roster.name().to_owned()),
         seed: unplaced(hex::encode(roster.seed())),
         wire: WrittenTape::wire_from_the_start(roster),
+        exported_from: None,
         retired_ids: roster.retired_ids().to_vec(),
         lenders: roster.lenders().iter().copied().map(unplaced).collect(),
         departures: roster.departures().iter().map(WrittenDeparture::from).collect(),
@@ -73,6 +74,9 @@ pub(crate) struct WrittenVenue {
     name: Spanned<String>,
     seed: Spanned<String>,
     wire: Option<Spanned<u8>>,
+    /// Only in a file that was exported for editing: the number and digest of its roster.
+    #[serde(default, skip_serializing)]
+    pub exported_from: Option<String>,
     /// An id names a stream of orders for ever, so a new member must not take an old one's.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     retired_ids: Vec<NodeId>,

@@ -1,6 +1,6 @@
-//! How an admission waits for its signers without taking a roster's number. See `journal/admitting-thousands.md`.
+//! How a proposal waits for its signers without taking a roster's number. See `journal/admitting-thousands.md`.
 //!
-//! A signature binds its signer to one roster of its number, so a half-signed admission would hold up a revocation. An
+//! A signature binds its signer to one roster of its number, so a half-signed change would hold up a revocation. An
 //! approval binds nobody. Signers sign only once enough have approved, and none then has anything left to check.
 
 use evencast_batch::SecretKey;
@@ -33,48 +33,71 @@ fn digest(after: Digest, changes: &[Change]) -> Digest {
 }
 
 impl Amendment {
-    /// Whether it only admits or moves members, and says things about sites.
-    pub fn is_admission(&self) -> bool {
-        !self.change.is_empty() && self.change.iter().all(Change::is_of_an_admission)
+    /// Whether it only removes members and revokes keys. Such a roster waits for no approvals.
+    pub fn is_urgent(&self) -> bool {
+        !self.change.is_empty() && self.change.iter().all(|it| it.expels().is_some())
     }
 }
 
 impl Change {
-    pub fn is_of_an_admission(&self) -> bool {
-        matches!(self, Self::Admit { .. } | Self::Move { .. } | Self::SetPrefix(_) | Self::SetProvider { .. })
-    }
-
     /// The member that it removes, or whose key it revokes.
     fn expels(&self) -> Option<u16> {
         if let Self::Remove { id } | Self::ReplaceKey { id, .. } = *self { Some(id) } else { None }
     }
 
+    fn names(&self, member: u16) -> bool {
+        match self {
+            Self::Move { id, .. } | Self::SetShare { id, .. } => *id == member,
+            Self::Rotate { rotation } => rotation.member == member,
+            Self::SetFirm { ids } | Self::SetClerks { ids } | Self::SetLenders { ids } => {
+                ids.contains(&member)
+            }
+            _ => false,
+        }
+    }
+
     /// Whether a review of this change still holds once `other` has come before it.
     fn can_follow(&self, other: &Self) -> bool {
-        match (self, other.expels()) {
-            // The thief of a key may have asked for the move.
-            (Self::Move { id, .. }, Some(expelled)) => *id != expelled,
-            (Self::ReplaceKey { .. }, _) => other.is_of_an_admission(),
-            (_, expelled) => self.is_of_an_admission() && expelled.is_some(),
+        match (self.expels(), other.expels()) {
+            (Some(member), expelled) => expelled != Some(member),
+            // The thief of a key may have asked for the change. And the tape may have gone on without that member.
+            (None, Some(expelled)) => !self.names(expelled) && !matches!(self, Self::RestartTape { .. }),
+            (None, None) => false,
         }
     }
 }
 
 impl Chain {
-    /// The present signers whose approval of the amendment's changes still holds.
+    /// The present signers whose approval of the amendment's changes still holds. A signature counts as one.
     pub fn approvers(&self, amendment: &Amendment, approvals: &[Approval]) -> Vec<Key> {
         let holds = |it: &Approval| {
             self.can_follow_all_since(it.after, &amendment.change)
                 && it.signature.holds(it.key, digest(it.after, &amendment.change))
         };
         let signers = self.terms().signers().keys.iter().copied();
-        signers.filter(|&key| approvals.iter().any(|it| it.key == key && holds(it))).collect()
+        let signed = amendment.signed_by(&self.terms().signers().keys);
+        signers
+            .filter(|key| signed.contains(key) || approvals.iter().any(|it| it.key == *key && holds(it)))
+            .collect()
     }
 
-    /// An admission that a revocation or a removal has overtaken, or a revocation that an admission has, as the next
-    /// roster. It has no signatures.
+    /// The number of the roster that has made just the amendment's changes since it was proposed, under its own number
+    /// or [a later one](Self::renumbered).
+    pub fn enacted_as(&self, amendment: &Amendment) -> Option<u32> {
+        let before =
+            amendment.number.checked_sub(1).filter(|&it| self.digest_of(it) == Some(amendment.previous))?;
+        self.amendments()[before as usize..]
+            .iter()
+            .find(|it| it.change == amendment.change)
+            .map(|it| it.number)
+    }
+
+    /// A proposal that a revocation or a removal has overtaken, or one of those that any roster has, as the next roster.
+    /// It has no signatures.
     pub fn renumbered(&self, amendment: &Amendment) -> Option<Amendment> {
-        let is_overtaken = amendment.previous != self.digest() && !amendment.change.is_empty();
+        let is_overtaken = amendment.previous != self.digest()
+            && !amendment.change.is_empty()
+            && self.enacted_as(amendment).is_none();
         // One that has all its signatures shows a fork.
         let is_fork = matches!(self.endorsers(amendment), Err(crate::Refusal::Forked { .. }));
         (is_overtaken && !is_fork && self.can_follow_all_since(amendment.previous, &amendment.change)).then(

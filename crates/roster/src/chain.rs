@@ -1,6 +1,5 @@
 //! A venue's rosters from the first to the newest.
 
-use evencast_types::WIRE_OF_INLETS;
 use serde::{Deserialize, Serialize};
 
 use crate::amendment::Amendment;
@@ -12,8 +11,6 @@ use crate::terms::{Fault, Founding, Terms};
 
 /// As JSON, with its signatures. It holds 4,000 admissions, each with all that can be said of its site.
 pub const MAX_AMENDMENT_BYTES: usize = 4 << 20;
-/// No earlier release can read a roster that names a provider or a share.
-const WIRE_OF_PROVIDERS: u8 = 5;
 /// Of all the old signers and all the new.
 const MOST_SIGNATURE_BYTES: usize = 2 * MAX_SIGNERS * 256;
 
@@ -196,23 +193,14 @@ impl Chain {
         }
         let before = self.signed.roster();
         // A node that cannot read the roster would never learn of the switch that tells it to stop.
-        if before.wire().wire() < WIRE_OF_INLETS
-            && terms.roster().prefixes().iter().any(|it| !it.inlets.is_empty())
-        {
-            let cause =
-                format!("switch to wire {WIRE_OF_INLETS} in one roster, and list inlets in a later one");
-            return Err(Refusal::invalid(amendment.number, cause));
-        }
-        if before.wire().wire() < WIRE_OF_PROVIDERS
-            && let Some(place) = amendment
-                .change
-                .iter()
-                .position(|it| matches!(it, Change::SetProvider { .. } | Change::SetShare { .. }))
-        {
-            let cause = format!(
-                "switch to wire {WIRE_OF_PROVIDERS} in one roster, and name providers or shares in a later one"
-            );
-            return Err(Refusal::invalid(amendment.number, Fault { change: Some(place), cause }));
+        for (place, change) in amendment.change.iter().enumerate() {
+            if let Some(wire) = change.least_wire().filter(|&it| !before.wire().is_in_force(it, u64::MAX)) {
+                let cause = format!(
+                    "switch to wire {wire} in one roster, and list inlets or name providers or shares in a later one, once \
+                     that wire is in force"
+                );
+                return Err(Refusal::invalid(amendment.number, Fault { change: Some(place), cause }));
+            }
         }
         let old = site_faults(&before);
         match site_faults(&terms.roster()).into_iter().find(|fault| !old.contains(fault)) {

@@ -6,7 +6,7 @@ use std::net::Ipv4Addr;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use evencast_types::{Anchor, PrefixNote, Roster, WIRE_OF_INLETS, is_local};
+use evencast_types::{Anchor, PrefixNote, Roster, WIRE_OF_INLETS, WireSwitch, is_local};
 use ipnet::Ipv4Net;
 
 use crate::listing::Listing;
@@ -44,8 +44,7 @@ pub fn site_faults(roster: &Roster) -> Vec<SiteFault> {
     let pins = roster.prefixes().iter().filter(|note| note.pinned).map(|note| note.prefix.trunc()).collect();
     let hosts: HashSet<_> = roster.members().map(|member| *member.address.ip()).collect();
     let last_routers = roster.prefixes().iter().filter_map(|note| note.last_router).collect();
-    let mut all =
-        Addresses { pins, hosts, last_routers, subnets: BTreeSet::new(), wire: roster.wire().wire() };
+    let mut all = Addresses { pins, hosts, last_routers, subnets: BTreeSet::new(), wire: roster.wire() };
     let innermost = |&host: &Ipv4Addr| holders_of(host.into()).find(|it| all.pins.contains(it));
     all.subnets = all.hosts.iter().filter_map(innermost).collect();
     roster.prefixes().iter().flat_map(|note| all.faults_of(note)).collect()
@@ -57,7 +56,7 @@ struct Addresses {
     pins: BTreeSet<Ipv4Net>,
     /// The pins that hold a member.
     subnets: BTreeSet<Ipv4Net>,
-    wire: u8,
+    wire: WireSwitch,
 }
 
 impl Addresses {
@@ -165,7 +164,7 @@ impl Addresses {
     fn inlet_fault(&self, note: &PrefixNote, place: usize) -> Option<String> {
         let inlet = note.inlets[place];
         self.router_fault(inlet, "an inlet").or_else(|| {
-            if self.wire < WIRE_OF_INLETS {
+            if !self.wire.is_in_force(WIRE_OF_INLETS, u64::MAX) {
                 Some(format!("an inlet can be listed only on wire {WIRE_OF_INLETS} or later, since older nodes cannot read it"))
             } else if note.gateway.is_none() || note.anchors.is_empty() {
                 Some("an inlet counts only with a gateway and an anchor".into())

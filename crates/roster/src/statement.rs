@@ -34,6 +34,21 @@ impl Statement {
         self.site.clone().into()
     }
 
+    /// The stated facts, with those of `listed` that hold the site's credit down. Only the signers take one of those back.
+    pub fn renewal_of(&self, listed: &PrefixNote) -> PrefixNote {
+        let mut note = self.note();
+        note.slow_hop = note.slow_hop.max(listed.slow_hop);
+        note.last_router = note.last_router.or(listed.last_router.filter(|_| note.pinned));
+        note.change_anchors(|anchors| {
+            for kept in &listed.anchors {
+                if anchors.iter().all(|it| it.address != kept.address) {
+                    anchors.insert(anchors.partition_point(|it| it.length <= kept.length), *kept);
+                }
+            }
+        });
+        note
+    }
+
     /// The error says why the signers of `terms` cannot rely on it.
     pub fn check(&self, terms: &Terms, today: Date) -> Result<(), String> {
         let (provider, prefix) = (self.provider, self.site.prefix);

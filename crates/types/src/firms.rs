@@ -22,9 +22,13 @@ impl Firms {
     /// less than this behind therefore knows the firms of the present. See `journal/notice-of-a-firm.md`.
     pub const NOTICE: Duration = Duration::from_secs(3);
 
-    /// Whether a roster with that wire gives notice of its firms. The clerks of wire 4 know of no notice.
+    /// The clerks of earlier wires know of no notice.
+    pub const WIRE_OF_NOTICE: u8 = 5;
+
+    /// Whether a roster with that switch gives notice of its firms. What a signed roster means cannot depend on when it is
+    /// read, so that holds before the switch's block too, and the signers' commands name no firm until then.
     pub fn need_notice(wire: WireSwitch) -> bool {
-        wire.wire() >= 5
+        wire.is_in_force(Self::WIRE_OF_NOTICE, u64::MAX)
     }
 
     pub fn give_notice(&mut self, roster: u32) {

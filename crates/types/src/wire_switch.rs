@@ -37,9 +37,15 @@ impl WireSwitch {
         self.wire - u8::from(self.from_block > 0 && blocks <= self.from_block)
     }
 
+    /// Whether `wire`, or a later one, is in force while the tape has so many blocks. Whoever cannot know their number asks
+    /// with 0 whether it surely is, and with `u64::MAX` whether it ever will be.
+    pub fn is_in_force(self, wire: u8, blocks: u64) -> bool {
+        self.wire_after(blocks) >= wire
+    }
+
     /// Whether the frames and lanes of wire 5 may be sent while the tape has so many blocks.
     pub fn has_wire_5(self, blocks: u64) -> bool {
-        self.wire_after(blocks) >= 5
+        self.is_in_force(5, blocks)
     }
 }
 

@@ -14,7 +14,7 @@ use jiff::tz::TimeZone;
 
 use super::text::counted;
 
-#[derive(clap::Subcommand)]
+#[derive(Clone, clap::Subcommand)]
 pub enum Edit {
     /// Add a member
     Add {
@@ -152,7 +152,7 @@ pub enum Edit {
     },
 }
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct Facts {
     /// The provider's own address in the subnet. With no subnet it is only the member's claim, which peers check
     #[arg(long, value_name = "ADDRESS")]
@@ -177,7 +177,7 @@ pub struct Facts {
     checked: Option<Date>,
 }
 
-#[derive(clap::Args, Default, PartialEq)]
+#[derive(Clone, clap::Args, Default, PartialEq)]
 pub struct Which {
     /// Its gateway
     #[arg(long)]

@@ -1,9 +1,8 @@
 //! The next roster of a venue with signers, or the first.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs;
-use std::net::SocketAddrV4;
 use std::path::{Path, PathBuf};
+use std::{fs, iter};
 
 use anyhow::{Context, anyhow, ensure};
 use evencast_config::{
@@ -11,20 +10,19 @@ use evencast_config::{
     read_fleet, read_venue_file, write_draft,
 };
 use evencast_roster::{Amendment, Chain, Change, Signers, Statement, Terms};
-use evencast_types::{Member, PrefixNote, Roster};
+use evencast_types::{Member, PrefixNote};
 use serde_json::{Value, json};
 
 use super::edits::{Edit, check_date, today};
 use super::files::VenueFiles;
 use super::list;
+use super::objections::{self, Step};
+use super::probed::Probed;
 use super::review::Stated;
-use super::signing::describe;
+use super::signing::{describe, waits_for_approvals};
 use super::text::{counted, plain, print};
 
-/// Where a revocation goes, so that it need not wait for the review of another proposal.
-const REVOCATION: &str = "revocation.toml";
-
-#[derive(clap::Subcommand)]
+#[derive(Clone, clap::Subcommand)]
 pub enum Proposed {
     /// Take the requests that `evencast join` and `evencast venue rekey` wrote, and providers' statements. If there are no signers yet, found the venue
     Requests {
@@ -63,33 +61,41 @@ pub struct Open {
 impl Proposed {
     /// Adds to what `out` already proposes.
     pub fn propose(self, files: &VenueFiles, out: &Path) -> anyhow::Result<()> {
-        let _lock = lock_directory_of(out)?;
-        let chain = match (&self, files.chain_for(out)?) {
-            (Self::Requests { files: paths, .. }, None) => found(&files.venue, &Requests::read(paths)?)?,
-            (Self::Founding, _) | (_, None) => files.chain()?,
-            (_, Some(chain)) => chain,
-        };
-        let is_urgent = matches!(self, Self::Edit(Edit::Revoke { .. })) && is_under_review(out, &chain)?;
-        let out = &if is_urgent { out.with_file_name(REVOCATION) } else { out.into() };
-        self.added_to(Open::read(chain, out)?)?.0.write(out)
+        let text = Probed::retrying(files.node.as_ref(), |probed| {
+            let _lock = lock_directory_of(out)?;
+            let chain = match (&self, files.chain_for(out)?) {
+                (Self::Requests { files: paths, .. }, None) => found(&files.venue, &Requests::read(paths)?)?,
+                (Self::Founding, _) | (_, None) => files.chain()?,
+                (_, Some(chain)) => chain,
+            };
+            let (open, out) = match &self {
+                Self::Edit(edit @ (Edit::Revoke { .. } | Edit::Remove { .. })) if !chain.is_draft() => {
+                    Open::read_urgently(&chain, out, matches!(edit, Edit::Remove { .. }))
+                }
+                _ => (Open::read(chain, out)?, out.into()),
+            };
+            self.clone().added_to(open, probed)?.0.write(files, &out)
+        })?;
+        print(&text)?;
+        Ok(())
     }
 
     /// The changes that it makes by itself, and what they do in words.
-    pub fn changes_to(self, chain: &Chain) -> anyhow::Result<(Vec<Change>, String)> {
-        let (open, done) = self.added_to(Open::new(chain.clone()))?;
+    pub fn changes_to(&self, chain: &Chain, probed: &Probed) -> anyhow::Result<(Vec<Change>, String)> {
+        let (open, done) = self.clone().added_to(Open::new(chain.clone()), probed)?;
         let done = done.unwrap_or_else(|| {
             Vec::from_iter(open.changes.iter().map(|it| plain(&it.to_string()))).join("\n")
         });
         Ok((open.changes, done))
     }
 
-    fn added_to(self, open: Open) -> anyhow::Result<(Open, Option<String>)> {
+    fn added_to(self, open: Open, probed: &Probed) -> anyhow::Result<(Open, Option<String>)> {
         let open = match self {
             Self::Edit(edit) => return open.with_edit(edit).map(|(open, done)| (open, Some(done))),
             Self::Requests { files, threshold, no_probes } => {
-                open.with_requests(Requests::read(&files)?, threshold, !no_probes)?
+                open.with_requests(Requests::read(&files)?, threshold, (probed, !no_probes))?
             }
-            Self::Posts { file, no_probes } => open.with_posts(&file, !no_probes)?,
+            Self::Posts { file, no_probes } => open.with_posts(&file, (probed, !no_probes))?,
             Self::From { file } => open.with_file(&file)?,
             Self::Founding => {
                 ensure!(open.chain.is_draft(), "this venue has been founded already");
@@ -100,17 +106,6 @@ impl Proposed {
     }
 }
 
-/// Whether the file has a proposal for a running venue that admits members, or that has begun its way round the signers.
-fn is_under_review(file: &Path, chain: &Chain) -> anyhow::Result<bool> {
-    let mut chain = chain.clone();
-    let open = file.exists().then(|| Proposal::read(file, &mut chain)).transpose()?;
-    let is_slow = |it: &Proposal| {
-        super::signing::admits(&it.amendment)
-            || !(it.statements.is_empty() && it.approvals.is_empty() && it.amendment.signed.is_empty())
-    };
-    Ok(!chain.is_draft() && open.is_some_and(|it| it.amendment.number > chain.number() && is_slow(&it)))
-}
-
 impl Open {
     fn new(chain: Chain) -> Self {
         Self { chain, changes: Vec::new(), statements: Vec::new() }
@@ -118,7 +113,7 @@ impl Open {
 
     fn read(mut chain: Chain, file: &Path) -> anyhow::Result<Self> {
         let earlier = file.exists().then(|| Proposal::read(file, &mut chain)).transpose()?;
-        let Some(open) = earlier.filter(|it| !chain.holds(&it.amendment)) else {
+        let Some(open) = earlier.filter(|it| chain.enacted_as(&it.amendment).is_none()) else {
             return Ok(Self::new(chain));
         };
         ensure!(
@@ -133,6 +128,26 @@ impl Open {
         ensure!(is_unsigned, "{} has been signed; submit it, or delete it to start again", file.display());
         open.preview(file, &chain)?;
         Ok(Self { chain, changes: open.amendment.change, statements: open.statements })
+    }
+
+    /// For a revocation or a removal, which no file may hold up. It goes into `out`, or else into the first of
+    /// `revocation.toml`, `revocation-2.toml` and so on that has nothing slower in it. A removal `may_be_a_part` of a larger
+    /// change, until that has begun its way round the signers.
+    fn read_urgently(chain: &Chain, out: &Path, may_be_a_part: bool) -> (Self, PathBuf) {
+        let others = (2..).map(|count| format!("revocation-{count}.toml"));
+        let others = iter::once("revocation.toml".to_owned()).chain(others).map(|it| out.with_file_name(it));
+        let mut readable = iter::once(out.into())
+            .chain(others)
+            .filter_map(|file: PathBuf| Some((Self::read(chain.clone(), &file).ok()?, file)));
+        let found = readable.find(|(open, file)| may_be_a_part && file == out || !open.is_slow());
+        found.expect("a file that does not exist has no changes")
+    }
+
+    fn is_slow(&self) -> bool {
+        let is_reviewed = |it: &Change| matches!(it, Change::Admit { .. }) || !self.statements.is_empty();
+        let waits = |it: Amendment| waits_for_approvals(&self.chain, &it);
+        self.changes.iter().any(is_reviewed)
+            || !self.changes.is_empty() && self.chain.propose(self.changes.clone()).is_ok_and(waits)
     }
 
     fn terms(&self) -> anyhow::Result<Terms> {
@@ -216,8 +231,8 @@ impl Open {
             };
             ensure!(
                 undoing.is_ok_and(|all| !all.iter().any(|was| changes.iter().any(|it| undoes(it, was)))),
-                "{} was exported from roster {exported}, and would undo what has changed since; export a new file, and make \
-                 your edits in that",
+                "{} would undo what has changed since roster {exported}; export a new file, make your edits in that, and \
+                 keep its `exported_from`",
                 file.display()
             );
             earlier.amend(&self.chain.amendments()[earlier.number() as usize])?;
@@ -242,13 +257,16 @@ impl Open {
         Ok(self)
     }
 
-    fn with_posts(self, file: &Path, probes: bool) -> anyhow::Result<Self> {
+    fn with_posts(self, file: &Path, (probed, probes): (&Probed, bool)) -> anyhow::Result<Self> {
         let (NewPosts { posts, sites }, roster) = (read_fleet(file)?, self.terms()?.roster());
-        let mut new = Vec::new();
+        let (mut new, mut kept) = (Vec::new(), Vec::new());
         for (post, site) in posts.iter().zip(sites) {
             let name = &post.name;
             if let Some(listed) = roster.site_at(*post.address.ip()) {
-                print(&plain(&format!("the post {name:?} is in {}, which keeps its facts", listed.prefix)))?;
+                kept.push(plain(&format!(
+                    "the post {name:?} is in {}, which keeps its facts",
+                    listed.prefix
+                )));
                 continue;
             }
             let no_subnet = || {
@@ -256,14 +274,16 @@ impl Open {
             };
             new.push((Some(post.address), site.with_context(no_subnet).context(file.display().to_string())?));
         }
-        self.with_difference(listings(new, &Stated::default(), &roster, probes)?)
+        let listings = probed.listings(new, Stated::default(), &roster, probes)?;
+        kept.iter().try_for_each(|line| print(line).map(drop))?;
+        self.with_difference(listings)
     }
 
     fn with_requests(
         mut self,
         mut requests: Requests,
         threshold: Option<u8>,
-        probes: bool,
+        (probed, probes): (&Probed, bool),
     ) -> anyhow::Result<Self> {
         let start = self.terms()?;
         let (roster, statements) = (start.roster(), requests.use_statements(&start, today())?);
@@ -277,7 +297,7 @@ impl Open {
             }
         };
         ensure!(!changes.is_empty() || !sites.is_empty(), "these requests ask for nothing new{hint}");
-        let listings = listings(sites, &Stated::among(&statements, &start), &roster, probes)?;
+        let listings = probed.listings(sites, Stated::among(&statements, &start), &roster, probes)?;
         self.changes.extend(changes.into_iter().chain(listings));
         self.statements.extend(statements);
 
@@ -312,12 +332,13 @@ impl Open {
         Ok((amendment, terms))
     }
 
-    fn write(self, file: &Path) -> anyhow::Result<()> {
+    /// Returns what to tell the user.
+    fn write(self, files: &VenueFiles, file: &Path) -> anyhow::Result<String> {
         let (amendment, terms) = Self::checked(&self.chain, self.changes)?;
         super::signing::check_threshold(&self.chain, &terms)?;
+        objections::check(files.node.as_ref(), Step::Draft, &self.chain, &amendment, &terms)?;
         let (described, missing) = (describe(&self.chain, &amendment), list::missing(&terms.roster()));
-        let admits = super::signing::admits(&amendment);
-        let steps = match admits && super::signing::can_be_approved(&self.chain, &amendment) {
+        let steps = match waits_for_approvals(&self.chain, &amendment) {
             true => "`approve`, and `sign` once enough have",
             false => "`sign`",
         };
@@ -329,25 +350,8 @@ impl Open {
         );
         Proposal::new(&self.chain, amendment, self.statements).write(file)?;
         let parts: Vec<_> = [described, missing, next].into_iter().filter(|it| !it.is_empty()).collect();
-        print(&parts.join("\n"))?;
-        Ok(())
+        Ok(parts.join("\n"))
     }
-}
-
-/// The changes that list these hosts' sites. With `probes`, it first looks for the facts that they leave out.
-fn listings(
-    mut sites: Vec<(Option<SocketAddrV4>, PrefixNote)>,
-    stated: &Stated,
-    roster: &Roster,
-    probes: bool,
-) -> anyhow::Result<Vec<Change>> {
-    if probes {
-        for line in super::review::complete(&mut sites, stated, roster)? {
-            print(&line)?;
-        }
-    }
-    let notes: BTreeMap<_, _> = sites.iter().map(|(_, note)| (note.prefix, note)).collect();
-    Ok(notes.into_values().map(Change::from).collect())
 }
 
 /// Whether `later` brings back a fact that `earlier` has taken away, or gives one that it has changed the value that it `was`.

@@ -21,7 +21,7 @@ use super::edits::today;
 use super::text::{counted, plain, print, table};
 
 /// The statements that the signers can rely on, by their sites.
-#[derive(Default)]
+#[derive(Debug, Default)]
 pub struct Stated(BTreeMap<Ipv4Net, Statement>);
 
 impl Stated {
@@ -255,6 +255,7 @@ pub fn complete(
     stated: &mut [(Option<SocketAddrV4>, PrefixNote)],
     signed: &Stated,
     roster: &Roster,
+    lists_inlets: bool,
 ) -> anyhow::Result<Vec<String>> {
     let mut applications = BTreeMap::new();
     for (address, note) in &*stated {
@@ -298,12 +299,12 @@ pub fn complete(
             note.anchors.push(anchor);
             lines.push(format!("{prefix}: found the anchor {address}; its provider must confirm it"));
         }
-        if roster.wire().wire() < WIRE_OF_INLETS && !std::mem::take(&mut note.inlets).is_empty() {
+        if !lists_inlets && !std::mem::take(&mut note.inlets).is_empty() {
             lines.push(format!(
-                "{prefix}: left out its inlets, since the venue has yet to switch to wire {WIRE_OF_INLETS}"
+                "{prefix}: left out its inlets, since nothing here shows that the venue has switched to wire {WIRE_OF_INLETS}"
             ));
         }
-        for inlet in review.inlets.into_iter().filter(|_| roster.wire().wire() >= WIRE_OF_INLETS) {
+        for inlet in review.inlets.into_iter().filter(|_| lists_inlets) {
             note.inlets.push(inlet);
             lines.push(format!("{prefix}: found the inlet {inlet}; its provider must confirm it"));
         }

@@ -11,7 +11,7 @@ use evencast_config::{
     ArchiveConfig, CertificateExpiry, NodeConfig, Venue, generate_key, read_api, read_key, read_newest_venue,
     read_venue_file, write_key,
 };
-use evencast_node::status::Status;
+use evencast_node::status::{PeerStatus, Status};
 use evencast_roster::Chain;
 use evencast_types::{Member, NodeId, Roster};
 
@@ -214,6 +214,15 @@ pub fn await_passing_on(config: &NodeConfig, venue: &str, node: NodeId, number: 
 /// What answers at each address of the config's API.
 pub fn statuses_at(config: &NodeConfig) -> impl Iterator<Item = Status> {
     pages_at(config, "/status").filter_map(|page| super::status::parse(&page).ok())
+}
+
+/// The status of the config's node, if it runs in that roster's venue.
+pub fn status_in(config: &NodeConfig, roster: &Roster) -> Option<Status> {
+    statuses_at(config).find(|status| status.venue == roster.name())
+}
+
+pub fn peers_at(config: &NodeConfig) -> Option<Vec<PeerStatus>> {
+    serde_json::from_str(&pages_at(config, "/peers").next()?).ok()
 }
 
 /// One page, from each of the config's endpoints at which a node answers.

@@ -1,5 +1,6 @@
 //! A proposal's way round the signers: review, approve, sign and submit.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
@@ -10,11 +11,12 @@ use evencast_config::{
     NodeConfig, Proposal, Venue, lock_directory_of, read_key, read_venue_file, write_chain,
 };
 use evencast_proto::SecretKey;
-use evencast_roster::{Amendment, Approval, Chain, Change, Terms};
+use evencast_roster::{Amendment, Approval, Chain, Change, Key, Listing, Terms};
 use evencast_types::{NodeId, Roster};
 
 use super::files::VenueFiles;
 use super::list;
+use super::objections::{self, Step};
 use super::review::{Stated, questions_on_keys, review};
 use super::setup::{await_passing_on, running_status};
 use super::text::{counted, plain};
@@ -61,36 +63,36 @@ impl VenueFiles {
         );
         let mut chain = self.required_chain_for(file)?;
         let proposal = Proposal::read(file, &mut chain)?;
-        ensure!(
-            !chain.holds(&proposal.amendment),
-            "roster {} has been submitted already",
-            proposal.amendment.number
-        );
+        if let Some(number) = chain.enacted_as(&proposal.amendment) {
+            bail!("roster {number} has been submitted already");
+        }
         let terms = proposal.preview(file, &chain)?;
         Ok((chain, proposal, terms))
     }
 
-    /// Says that the signer will sign an admission, and leaves it free to sign another roster first.
+    /// Says that the signer will sign a proposal, and leaves it free to sign another roster first.
     pub fn approve(&self, vouching: &Vouching) -> anyhow::Result<String> {
         let _lock = lock_directory_of(&vouching.proposals[0])?;
         let (chain, mut proposal, secret) = self.open_to_vouch(vouching)?;
         ensure!(
-            can_be_approved(&chain, &proposal.amendment),
-            "only an admission to a running venue with several signers waits for approvals; run `evencast venue sign`"
+            waits_for_approvals(&chain, &proposal.amendment),
+            "a founding, a revocation, a removal and an only signer's change need no approvals; run `evencast venue sign`"
         );
         add_approval(&mut proposal, &secret);
         proposal.write(&vouching.proposals[0])?;
         Ok(describe_approvals(&chain, &proposal))
     }
 
-    /// An admission that lacks approvals gets one, and the signature only if that was the last.
+    /// A proposal that lacks approvals gets one, and the signature only if that was the last.
     pub fn sign(&self, Signing { vouching, instead }: &Signing) -> anyhow::Result<String> {
         let _lock = lock_directory_of(&vouching.proposals[0])?;
         let (chain, mut proposal, secret) = self.open_to_vouch(vouching)?;
-        if lacks_approvals(&chain, &proposal) {
+        // A new signer's signature keeps nobody from signing another roster.
+        let binds = chain.terms().signers().keys.contains(&secret.public().into());
+        if binds && is_too_soon_to_sign(&chain, &proposal) {
             add_approval(&mut proposal, &secret);
         }
-        if lacks_approvals(&chain, &proposal) {
+        if binds && is_too_soon_to_sign(&chain, &proposal) {
             proposal.write(&vouching.proposals[0])?;
             let state = describe_approvals(&chain, &proposal);
             return Ok(format!("approved it, since a signature now could hold up an urgent roster\n{state}"));
@@ -115,9 +117,10 @@ impl VenueFiles {
             key.display()
         );
         check_threshold(&chain, &terms)?;
+        objections::check(self.node.as_ref(), Step::Draft, &chain, &proposal.amendment, &terms)?;
         // As many as could sign it have reviewed it. So whoever could sign a revocation can first finish this, on sight.
         let approvers = chain.approvers(&proposal.amendment, &proposal.approvals);
-        let is_approved = can_be_approved(&chain, &proposal.amendment)
+        let is_approved = waits_for_approvals(&chain, &proposal.amendment)
             && approvers.len() >= chain.terms().signers().threshold.into();
         if is_approved || approvers.contains(&secret.public().into()) {
             return Ok((chain, proposal, secret));
@@ -160,17 +163,18 @@ impl VenueFiles {
 
     pub fn submit(&self, files: &[PathBuf]) -> anyhow::Result<String> {
         let lock = lock_directory_of(&self.venue)?;
-        let (mut chain, proposal, _) = self.open_copies(files)?;
-        let (signers, amendment) = (chain.terms().signers(), &proposal.amendment);
+        let (earlier, proposal, terms) = self.open_copies(files)?;
+        let (signers, amendment) = (earlier.terms().signers(), &proposal.amendment);
         ensure!(
             proposal.approvals.is_empty()
                 || amendment.signed_by(&signers.keys).len() >= signers.threshold.into(),
-            "too few have signed this admission, which goes round twice: {}",
-            describe_approvals(&chain, &proposal)
+            "too few have signed this proposal, which goes round twice: {}",
+            describe_approvals(&earlier, &proposal)
         );
-        let (is_founding, before) = (chain.is_draft(), chain.terms().roster());
+        let (is_founding, before, mut chain) =
+            (earlier.is_draft(), earlier.terms().roster(), earlier.clone());
         chain.enact(amendment)?;
-        super::wire_switch::check(self.node.as_ref(), &before, &chain.terms().roster())?;
+        objections::check(self.node.as_ref(), Step::Enactment, &earlier, amendment, &terms)?;
         let node = self.reader().filter(|_| !is_founding);
         let changed =
             node.map(|node| check_can_pass_on(node, &before, &chain.terms().roster())).transpose()?;
@@ -221,20 +225,22 @@ pub struct Signing {
 }
 
 /// With one signature there is no wait between the first and the last.
-pub fn can_be_approved(chain: &Chain, amendment: &Amendment) -> bool {
-    amendment.is_admission() && !chain.is_draft() && chain.terms().signers().threshold > 1
+pub fn waits_for_approvals(chain: &Chain, amendment: &Amendment) -> bool {
+    !amendment.is_urgent() && !chain.is_draft() && chain.terms().signers().threshold > 1
 }
 
-pub fn admits(amendment: &Amendment) -> bool {
-    amendment.change.iter().any(|it| matches!(it, Change::Admit { .. }))
-}
-
-/// A change that only concerns sites or addresses waits for approvals once it has one, or a provider's statement.
-fn lacks_approvals(chain: &Chain, proposal: &Proposal) -> bool {
+/// Whether a signature now could hold up an urgent roster, because this one might not be finished on sight.
+fn is_too_soon_to_sign(chain: &Chain, proposal: &Proposal) -> bool {
     let (count, needed) = approvals(chain, proposal);
-    let waits =
-        admits(&proposal.amendment) || !proposal.approvals.is_empty() || !proposal.statements.is_empty();
-    count < needed && waits && can_be_approved(chain, &proposal.amendment)
+    waits_for_approvals(chain, &proposal.amendment)
+        && (count < needed || !unproven_signers(chain, &proposal.amendment).is_empty())
+}
+
+/// The new signers that have yet to sign.
+fn unproven_signers(chain: &Chain, amendment: &Amendment) -> Vec<Key> {
+    let new = chain.new_signers(amendment);
+    let proven = amendment.signed_by(&new);
+    new.into_iter().filter(|key| !proven.contains(key)).collect()
 }
 
 fn add_approval(proposal: &mut Proposal, secret: &SecretKey) {
@@ -245,7 +251,11 @@ fn add_approval(proposal: &mut Proposal, secret: &SecretKey) {
 
 fn describe_approvals(chain: &Chain, proposal: &Proposal) -> String {
     let (count, needed) = approvals(chain, proposal);
-    let next = if count < needed { "pass it on" } else { "each signer now runs `evencast venue sign`" };
+    let next = match unproven_signers(chain, &proposal.amendment).first() {
+        _ if count < needed => "pass it on".to_owned(),
+        Some(key) => format!("the new signer {key} must sign before the present ones do"),
+        None => "each signer now runs `evencast venue sign`".to_owned(),
+    };
     format!("it has {count} of the {needed} approvals that it needs; {next}")
 }
 
@@ -319,7 +329,7 @@ pub fn remember_signing(
         instead || signed.rfind(&place).is_none_or(|last| signed[last..].starts_with(&line)),
         "this key has signed another roster {number}, and two would split the venue. If that one has been submitted, \
          get a fresh venue file from `evencast venue export`, and sign again. If not, have it signed and submitted first, \
-         which for an admission takes no further review. Only if it can never be submitted, pass --instead"
+         which once it is approved takes no further review. Only if it can never be submitted, pass --instead"
     );
     let length_before = file.metadata().with_context(context)?.len();
     let mut append = || {
@@ -348,8 +358,13 @@ impl Remembered {
 
 pub fn describe(chain: &Chain, amendment: &Amendment) -> String {
     let (roster, signers) = (chain.terms().roster(), chain.terms().signers());
+    let listed = BTreeMap::from_iter(roster.prefixes().iter().map(|it| (it.prefix, it)));
     let line = |change: &Change| {
         match change {
+            Change::SetPrefix(listing) => {
+                let old = listed.get(&listing.prefix).map(|&it| Listing::from(it)).filter(|it| it != listing);
+                return format!("  {change}{}", old.map(|it| format!("; it was {it}")).unwrap_or_default());
+            }
             Change::SetRules { .. } => return format!("  {change}{}", former(roster.rules().into(), change)),
             Change::SetTape { .. } => return format!("  {change}{}", former(roster.tape().into(), change)),
             _ => {}
@@ -378,9 +393,7 @@ pub fn describe(chain: &Chain, amendment: &Amendment) -> String {
     }];
     lines.extend(chain.under_review(amendment).change.iter().map(line));
     lines.extend(
-        new.iter()
-            .filter(|key| !proven.contains(key))
-            .map(|key| format!("the new signer {key} has yet to sign")),
+        unproven_signers(chain, amendment).iter().map(|key| format!("the new signer {key} has yet to sign")),
     );
     if let Ok(terms) = chain.preview(amendment) {
         let after = terms.roster();

@@ -6,14 +6,14 @@ use anyhow::bail;
 use evencast_config::NodeConfig;
 use evencast_types::{Roster, TapeEnd};
 
-use super::setup::statuses_at;
+use super::setup::status_in;
 
 /// Fails if `roster` restarts it anywhere else. It passes if no node of the venue answers.
 pub fn check(node: Option<&NodeConfig>, roster: &Roster) -> anyhow::Result<()> {
     let committee = roster.committees().last().filter(|it| it.from == roster.number());
     let Some(TapeEnd { next, parent }) = committee.and_then(|it| it.restart) else { return Ok(()) };
     let continues = committee.and_then(|it| it.continues);
-    let status = node.and_then(|node| statuses_at(node).find(|it| it.venue == roster.name()));
+    let status = node.and_then(|node| status_in(node, roster));
     let Some(tape) = status.map(|it| it.tape) else { return Ok(()) };
     // A node that knows of no clerks for its next block is not on the tape that the last restart began.
     let earlier = roster.committees().iter().rev().skip(1).find_map(|it| it.restart);

@@ -13,6 +13,8 @@ use evencast_roster::{Chain, Change, Founding, Signers, Terms};
 
 use super::edits::Edit;
 use super::files::VenueFiles;
+use super::objections::{self, Step};
+use super::probed::Probed;
 use super::proposing::{Open, Proposed};
 use super::signing::{remember_signing, strands};
 
@@ -54,7 +56,8 @@ impl VenueFiles {
         if names_others || is_proposed || venue.chain.is_some() && self.only_key(&self.newest()?)?.is_none() {
             return change.propose(self, out).map(|()| None);
         }
-        self.sign_alone(|chain| change.changes_to(chain)).map(Some)
+        let attempt = |probed: &Probed| self.sign_alone(|chain| change.changes_to(chain, probed));
+        Probed::retrying(self.node.as_ref(), attempt).map(Some)
     }
 
     fn is_of_the_founding(&self, edit: &Edit, venue: &Venue) -> anyhow::Result<bool> {
@@ -135,8 +138,9 @@ impl VenueFiles {
         let before = chain.terms().roster();
         let mut remembered = None;
         if !changes.is_empty() {
+            let earlier = chain.clone();
             let amendment = enact(&mut chain, changes)?;
-            super::wire_switch::check(self.node.as_ref(), &before, &chain.terms().roster())?;
+            objections::check(self.node.as_ref(), Step::Enactment, &earlier, &amendment, chain.terms())?;
             remembered = Some(remember_signing(&file, &chain, &amendment, false).with_context(|| {
                 format!(
                     "{path} may be out of date; `evencast venue export` beside a node writes the newest. If it is not, \

@@ -11,6 +11,7 @@ use evencast_config::{
 use super::edits::Edit;
 use super::files::{VenueArgs, VenueFiles, is_same_file};
 use super::list;
+use super::objections::{self, Step};
 use super::proposing::Proposed;
 use super::rekey::Rekeying;
 use super::review;
@@ -31,8 +32,11 @@ of the venue file, run `evencast venue found` before you hand it out, and then `
 
 Otherwise it adds the change to a proposal, as it always does with --out. The signers then run:
   evencast venue review
+  evencast venue approve
   evencast venue sign
   evencast venue submit
+
+A revocation or a removal needs no approvals.
 
 Comments in the file are kept. A running node takes up a signed roster by itself, and passes it on.";
 
@@ -93,9 +97,9 @@ enum Action {
         #[arg(long)]
         json: bool,
     },
-    /// Say that you will sign an admission. Unlike a signature, that holds up no urgent roster meanwhile
+    /// Say that you will sign a proposal. Unlike a signature, that holds up no urgent roster meanwhile
     Approve(Vouching),
-    /// Add a signer's signature to a proposal, or its approval to an admission that lacks some
+    /// Add a signer's signature to a proposal, or its approval to one that lacks some
     Sign(Signing),
     /// Add a signed proposal to the venue file, from which a running node passes it to all the others
     Submit {
@@ -218,7 +222,7 @@ fn review(signed: &VenueFiles, file: &Path, probes: bool, json: bool) -> anyhow:
         review::print_all(&sites, &review::questions_on_keys(&proposal.amendment))?;
     }
     review::conclude(&sites)?;
-    super::wire_switch::check(signed.node.as_ref(), &chain.terms().roster(), &terms.roster())?;
+    objections::check(signed.node.as_ref(), Step::Review, &chain, &proposal.amendment, &terms)?;
     super::tape_restart::check(signed.node.as_ref(), &terms.roster())?;
     let is_plain = chain.suspicions(&proposal.amendment).is_empty();
     ensure!(is_plain, "do not sign this proposal until each WARNING above has been explained");

@@ -1,21 +1,76 @@
-//! Whether enough members speak the wire that a roster would switch to, as one running node sees them.
+//! Whether a roster suits the wire that is in force, and the releases that the members run, as one running node sees them.
 
 use std::collections::BTreeSet;
 
 use anyhow::{Context, ensure};
 use evencast_config::NodeConfig;
-use evencast_node::status::PeerStatus;
 use evencast_proto::wire::Release;
+use evencast_roster::{Amendment, Change};
 use evencast_tape::quorum_of;
-use evencast_types::{NodeId, Roster};
+use evencast_types::{Firms, NodeId, Roster};
 
-use super::setup::{pages_at, statuses_at};
+use super::objections::Objection;
+use super::setup::{peers_at, status_in};
 use super::text::plain;
 
 const MOST_NAMED: usize = 20;
 
+/// Whether the roster shows that by itself, or the node's tape does.
+pub fn is_known_in_force(node: Option<&NodeConfig>, roster: &Roster, wire: u8) -> bool {
+    roster.wire().is_in_force(wire, blocks_at(node, roster).unwrap_or(0))
+}
+
+/// Until a switch's block the venue is on the wire before it, and has members that speak no later one.
+pub fn objection(
+    node: Option<&NodeConfig>,
+    now: &Roster,
+    next: &Roster,
+    amendment: &Amendment,
+) -> Option<Objection> {
+    let (old, new) = (now.wire(), next.wire());
+    let waiting = [new, old].into_iter().find(|it| it.block() > 0)?;
+    let needs = |change: &Change| match change {
+        Change::SetFirm { .. } => Firms::need_notice(new).then_some((Firms::WIRE_OF_NOTICE, vec![new])),
+        // A node must be able to read this roster before it can obey any switch in it.
+        _ => change.least_wire().map(|wire| (wire, vec![old, new])),
+    };
+    let needed = Vec::from_iter(amendment.change.iter().filter_map(needs));
+    if needed.is_empty() && new == old {
+        return None;
+    }
+    let blocks = blocks_at(node, now);
+    let known = blocks.unwrap_or(0);
+    let (present, meanwhile) = (old.wire_after(known), new.wire_after(known));
+    if new.block() > 0 && meanwhile < present {
+        return Some(Objection::Shown(format!(
+            "the venue is on wire {present} already, and this would take it back to wire {meanwhile} until block {}",
+            new.block()
+        )));
+    }
+    let (wire, _) =
+        needed.iter().find(|(wire, switches)| !switches.iter().all(|it| it.is_in_force(*wire, known)))?;
+    let cause = format!(
+        "a firm, a share, a provider or an inlet must wait until wire {wire} is in force, which is after block {}",
+        waiting.block()
+    );
+    Some(match blocks {
+        Some(blocks) => Objection::Shown(format!("{cause}; the tape has {blocks} blocks")),
+        None => Objection::Unknown(format!(
+            "{cause}; submit this beside a running node, which knows that, or name its config with --config"
+        )),
+    })
+}
+
+fn blocks_at(node: Option<&NodeConfig>, roster: &Roster) -> Option<u64> {
+    Some(status_in(node?, roster)?.tape.next)
+}
+
 /// Fails if `next` would leave too few members or clerks running. Otherwise it names those that would stop, if any would.
-pub fn check(node: Option<&NodeConfig>, now: &Roster, next: &Roster) -> anyhow::Result<()> {
+pub fn check_members_can_follow(
+    node: Option<&NodeConfig>,
+    now: &Roster,
+    next: &Roster,
+) -> anyhow::Result<()> {
     let (switch, wire) = (next.wire(), next.wire().wire());
     if switch == now.wire() {
         return Ok(());
@@ -55,8 +110,8 @@ pub fn check(node: Option<&NodeConfig>, now: &Roster, next: &Roster) -> anyhow::
 
 /// The node's own release, and that of each peer which is up.
 fn releases_seen_by(node: &NodeConfig, roster: &Roster) -> Option<Vec<(NodeId, Release)>> {
-    let own = statuses_at(node).find(|it| it.venue == roster.name())?;
-    let peers: Vec<PeerStatus> = serde_json::from_str(&pages_at(node, "/peers").next()?).ok()?;
+    let own = status_in(node, roster)?;
+    let peers = peers_at(node)?;
     let running = peers.into_iter().filter(|it| it.info.up).map(|it| (it.id, it.info.release));
     Some(running.chain([(own.node, own.release)]).filter_map(|(id, it)| Some((id, it?))).collect())
 }

@@ -1,17 +1,15 @@
 #!/usr/bin/env python3
-"""Bug 188.7: moving a venue to new hosts, as "Changing the clerks" says, must lose no confirmed order.
+"""Moving a venue to new hosts, as "Changing the clerks" says, must lose no confirmed order.
 
 Four new members on links of 40 Mbit/s join a venue with 56 MB of orders, as its clerks. The signers remove
-the old members once `status` no longer calls them clerks. With CONTROL=1 they also wait until the new members
-have no blocks left to fetch and take orders. It needs tc.
-
-Not in CI: it takes over two minutes.
+the old members once `status` no longer calls them clerks. They submit that beside a new member, again and
+again until it is accepted. It needs tc, and takes over two minutes.
 """
 
 import subprocess
 import time
 
-from rig import BINARY, CONTROL, admit, ec, end, found, need, ready, say, sh, start, status, until
+from rig import BINARY, admit, ec, end, found, need, ready, say, sh, start, status, until
 
 OLD, NEW, ORDERS = range(1, 5), range(5, 9), 14000
 
@@ -34,11 +32,9 @@ need(
     until(lambda: all("  tape " in (it := words(n)) and "is a clerk" not in it for n in OLD), 200),
     "a handover",
 )
-if CONTROL:
-    need(until(lambda: not any(status(n)["tape"]["awaited"] for n in NEW), 200), "the old blocks")
-    need(ready(*NEW, limit=200), "the old orders")
 [ec("venue", "propose", "remove", n) for n in OLD]
-ec("venue", "sign", "--key", "venue.toml.key"), ec("venue", "submit")
+ec("venue", "sign", "--key", "venue.toml.key")
+need(until(lambda: ec("venue", "submit", "--config", "5.toml", unless="would be lost"), 200), "the removal")
 sh("tc qdisc del dev lo root"), time.sleep(25), say(words(5))
 
 

@@ -1,0 +1,54 @@
+# Taking a right away waits for nothing
+
+A revocation could wait behind a large admission ([189.1](bugs/189.1-a-large-admission-holds-up-a-revocation.md)), another command's probes ([189.2](bugs/189.2-a-revocation-waits-for-an-admissions-probes.md)), a half-signed change ([165.1](bugs/165.1-a-half-signed-change-holds-up-a-revocation.md)) or an old file ([188.5](bugs/188.5-an-enacted-admission-blocks-a-revocation.md)). The aim is that it reaches the clerks within 5 s of `submit`, among 4,000 members of whom few run. Only the options in bold were built, unless a row says otherwise.
+
+## Spreading
+
+| Who may begin a fetch of over 128 KiB | Verdict |
+|---|---|
+| The round's peer, drawn from those with a session | The gossip knows of no sessions, and a venue in which all run still finds the one holder by luck. |
+| Anybody, while there is room | One member could make a node parse 4 MiB without a pause. |
+| One drawn from the round's offers | 600 colluders would win nearly every draw, where the old draw gave them 15%. |
+| **The round's peer as before, and one more in each round, first come first served** | One greedy member costs an honest one a round. Colluders can fill the queue, but cannot touch the old draw. |
+
+That alone left two polls of 4 s each, one for each roster, since half of a sample never answers in such a venue.
+
+| When a poll ends | Verdict |
+|---|---|
+| As soon as the clerks agree | Former clerks and replaced signers could then answer before the honest members, who are the poll's whole point. |
+| **After 0.7 s, if the clerks agree, nobody objects, and the node has run for 4 s** | 0.7 s is longer than any round trip, and 4 s is the time that a node has to greet everybody. One objection brings the full wait back. |
+
+The cost is that an attacker who holds most of a node's known clerks and its former signers must silence the honest members for 0.7 s, and no longer for 4 s.
+
+The submitting node and each clerk now tell every clerk, so no clerk waits for a second hop.
+
+An admission of 1,000 with a revocation behind it reached three clerks of four in 3 s on real daemons, in one run on a busy machine. The fourth was the revoked one. Before, no clerk had either after 45 s.
+
+**What is left.** A roster must still arrive before the one that follows it. A fetch brings 37 KB in each round trip, so by arithmetic the largest admission, of 4 MiB, takes 17 s to reach a clerk that is 75 ms away. A revocation that is submitted in that time waits for the rest of it.
+
+My first change to the letters sent one offer in three to a clerk. Every member that was ever admitted makes offers for good, so 4,000 would have spent four clerks' whole budget of letters. A node now writes to the clerks only until some peer is known to hold its newest roster.
+
+The simulated spread had a flaw of its own: a node with news asks to be woken at time zero, and the test's clock went back to that. One seed showed 0 ns.
+
+## A half-signed change
+
+[Approvals](admitting-thousands.md#an-admission-that-waits) had covered only admissions, to keep the released manual's single pass. No rule keeps that pass and frees the signers, since a signature cannot be made conditional.
+
+| Option | Verdict |
+|---|---|
+| Approvals for whatever shares a proposal with an admission | A disputed change of the rules still blocks. |
+| Approvals for every roster | A revocation would go round twice. |
+| **Approvals for all but revocations and removals** | Every other change costs a second pass, which needs no review. |
+
+A signature counts as its signer's approval, so a proposal that an earlier release left half signed goes on. Two urgent rosters still come one after the other, so a removal that too few signers want can hold up a revocation until it is finished or given up with `--instead`. One of the two must take the number, and we chose not to send every removal round twice.
+
+## Removing the last founders
+
+A removal can also be too early ([188.7](bugs/188.7-removing-the-old-clerks-loses-the-history.md)).
+
+| Option | Verdict |
+|---|---|
+| A removed member serves until the others have its blocks | It keeps sessions with a member that may have been expelled for cause. |
+| New clerks take office only once they have the history | A removal before the handover still loses it, and so does the removal of members that are no clerks. |
+| Every removal needs a node that has the history | It would delay urgent removals for no gain. |
+| **Only a removal of the last running members of the earliest intake needs one** | Other removals go as before, and `revoke` can silence such a member meanwhile. |

@@ -1,0 +1,44 @@
+//! What the state of the running venue says against a roster, as one node shows it.
+
+use anyhow::bail;
+use evencast_config::NodeConfig;
+use evencast_roster::{Amendment, Chain, Terms};
+
+use super::{history, wire_switch};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Step {
+    /// Proposing, approving and signing, which need no node.
+    Draft,
+    Review,
+    Enactment,
+}
+
+pub enum Objection {
+    /// The roster would do harm now.
+    Shown(String),
+    /// It may, and no node here can tell.
+    Unknown(String),
+}
+
+/// `terms` are as the amendment would make those of `chain`. A doubt stops only the last step.
+pub fn check(
+    node: Option<&NodeConfig>,
+    step: Step,
+    chain: &Chain,
+    amendment: &Amendment,
+    terms: &Terms,
+) -> anyhow::Result<()> {
+    let (now, next) = (chain.terms().roster(), terms.roster());
+    let objections = (!chain.is_draft()).then(|| {
+        [wire_switch::objection(node, &now, &next, amendment), history::objection(node, &now, &next)]
+    });
+    for objection in objections.into_iter().flatten().flatten() {
+        match (objection, step) {
+            (Objection::Shown(cause), _) | (Objection::Unknown(cause), Step::Enactment) => bail!(cause),
+            (Objection::Unknown(cause), Step::Review) => eprintln!("note: {cause}"),
+            (Objection::Unknown(_), Step::Draft) => {}
+        }
+    }
+    if step == Step::Draft { Ok(()) } else { wire_switch::check_members_can_follow(node, &now, &next) }
+}
