@@ -25,5 +25,5 @@ Replaced signers can sign a false history, so the poll is what counts, and two t
 
 ## What it costs
 
-Such a node sends up to two datagrams of 128 bytes a second. Anybody can send a letter, and each costs a key agreement, so a node reads at most 256 a second. A flood of letters can therefore keep a stranded node stranded, as it
-was before, but it does not touch the gossip in sessions. With 130,000 junk letters a second at one of four real nodes, the chores took a quarter of a core, and the node still confirmed orders and took a new roster. Rosters are sent only to members and to the node's own posts, at their listed addresses. A stranger's question gets an answer that is no longer than itself.
+Such a node sends up to two datagrams of 128 bytes a second. Anybody can send a letter, and each costs a key agreement, so a node reads at most 256 a second from strangers. A flood of letters [once kept](bugs/186.3-junk-letters-keep-a-node-out.md) a stranded node stranded.
+It does not touch the gossip in sessions. With 130,000 junk letters a second at one of four real nodes, the chores took a quarter of a core, and the node still confirmed orders and took a new roster. Rosters are sent only to members and to the node's own posts, at their listed addresses. A stranger's question gets an answer that is no longer than itself.

@@ -1,4 +1,4 @@
-# 186.3: Junk from anybody keeps a node from catching up by letters (open, no test in CI)
+# 186.3: Junk from anybody keeps a node from catching up by letters
 
 A model's code review named it, and another model showed it on unchanged daemons in [a check of the core's guards](../checking-the-cores-guards.md). It needs no key and no altered build. It breaks the promise that a node which was away while its peers changed needs no new venue file.
 
@@ -6,8 +6,8 @@ A model's code review named it, and another model showed it on unchanged daemons
 
 **Cause.** `Letters::open` (crates/roster/src/gossip/letters.rs) spends one of the round's 256 places before it checks the tag, and all senders share them. Once they are spent, no letter is read until the next round, not even the answers to the node's own questions. `Mailbox::post` has one such bound too.
 
-**Elsewhere, by reading.** The same junk keeps a node from answering others' letters, and a post from hearing of an owner that has moved. Anybody with any key can also make offers, of which one is drawn in each round, and hold the one recall for 120 s by sending a piece every 2 s.
+**Fix.** Letters have three budgets: for answers that repeat the recall's token, for the keys that the node knows, and for strangers. The secret that is agreed with a known key is kept, so a forgery under one costs a hash and spends nothing. In a flood, the letters that are opened are drawn by lot from the whole round. The node of the script was then back in 4.6 s, in one run.
 
-**Proposed fix.** Give letters with the recall's token a budget of their own, since a stranger cannot guess it. Keep the agreed secrets of the members' keys, so that a letter under one costs only a hash. Draw the strangers' letters that are opened by lot from the whole round, with a share for each address, and let several recalls run.
+**What is left, by reading.** A peer that has changed its key is a stranger, so junk still slows its offers in proportion. Anybody with any key can also make offers, and hold the one recall for 120 s by sending a piece every 2 s. Neither has been run.
 
-**Test.** `tests/open_bugs/member_finds/junk_letters_keep_a_node_out.py`.
+**Test.** `junk_under_any_key_does_not_keep_a_node_from_peers_that_have_moved_or_changed_their_keys`, in crates/roster/tests/rosters/letters.rs.

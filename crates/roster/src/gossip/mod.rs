@@ -4,6 +4,7 @@
 
 mod handovers;
 mod letters;
+mod opening;
 mod poll;
 mod transfer;
 mod turns;
