@@ -33,7 +33,7 @@ export interface Block {
   roster: number;
   /** The writers whose leases ran out before the first of its orders. */
   lapsed: { firm: number; name: string; number: bigint }[];
-  /** It is missing if the node cannot tell, as one of an earlier release cannot. */
+  /** Only a node of an earlier release may leave it out. */
   changes?: MemberChange[];
   orders: TapeOrder[];
 }
@@ -79,8 +79,10 @@ export class Tape implements AsyncIterable<Block> {
   close(): void;
 }
 
-export interface Order extends Omit<TapeOrder, "time_ns" | "late" | "void"> {
+export interface Order extends Omit<TapeOrder, "time_ns" | "late" | "void" | "firm"> {
   type: "order";
+  /** For a writer's order, its publisher's firm at its instant. It is missing if the node cannot tell. */
+  firm?: number;
   arrived_ns: bigint;
   arrival: "on_time" | "late" | "repaired" | "replayed";
   /** Skip it, unless you have undone its first copy. */

@@ -69,10 +69,13 @@ def judge(record):
         tally[f"told {outcome}"] += 1
         holds = outcome == "OutcomeUnknown" or (text in counted) == (outcome == "confirmed")
         check("Turns", holds, text, outcome)
+    # A node that lacks the blocks around a change of firm names none.
+    has_changed_firms = bool(rows("faults", "firm"))
     for name in [it for it in record if it.startswith("watcher")]:
         firsts, has_gap = collections.Counter(), rows_of(name, "gap")
         for text, node, sequence, firm, is_repeat, arrival in rows_of(name, "shown"):
-            check("Firm", firms.get((text, node, sequence), firm) == firm, name, text, node, firm)
+            is_true = firms.get((text, node, sequence), firm) == firm
+            check("Firm", is_true or firm is None and has_changed_firms, name, text, node, firm)
             firsts[text] += not is_repeat
             tally["shown again" if is_repeat else f"shown {arrival}"] += 1
         for text in counted:

@@ -32,7 +32,7 @@ def copy(publisher, sequence, number, mark, turn, second, text, firm, *other_fir
     data = b"" if text in ("renewal", "stale") else text.encode()
     it = order(sequence, RENEWAL if text == "renewal" else turn << 64 | mark << 40 | MARKED, second, data)
     it.publisher, it.writer = publisher, Turn("m", number, turn)
-    it.firm, it.other_firms = firm, other_firms
+    it.firm, it.other_firms = None if firm == "?" else firm, other_firms
     return it
 
 
@@ -120,6 +120,22 @@ def test_a_program_holds_just_the_orders_that_have_a_standing_copy_once_each(see
             assert program.cursor.positions[node] == start
             finals[node] = ends[node] = program.admit(Restart(node, ends[node] + 1000)).next
         assert sorted(program.book.values()) == sorted({id for it in chains for id in it.values() if id})
+
+
+def test_an_order_whose_firm_is_in_doubt_has_none_and_its_copy_is_a_repeat():
+    def frames(publisher, firms):
+        head = struct.pack("<HQ16sQQB", publisher, 0, MARKED.to_bytes(16), 0, 0, 3)
+        conditions = b"\0" + _conditions.encode(None, Turn("m", 9, 1))
+        return frame(0x3B, conditions + firms) + frame(0x31, head + b"buy")
+
+    with stand_in() as node:
+        copies = frames(2, struct.pack("<HIHB", 2, 1, 1, 1)), frames(1, struct.pack("<HIH", 1, 1, 2))
+        node.feed = [(1, it) for it in copies]
+        with Subscriber(node.endpoint, start="beginning", silence_limit_s=60) as subscriber:
+            orders = (it for it in iter(lambda: subscriber.receive(30), None) if isinstance(it, Order))
+            first, second = next(orders), next(orders)
+    assert (first.firm, first.other_firms, first.repeat) == (None, (2, 1), False)
+    assert (second.firm, second.repeat) == (1, True)
 
 
 def test_a_subscriber_withdraws_a_writers_order_only_with_its_last_copy():

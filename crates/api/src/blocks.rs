@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use evencast_replica::{Entry, ReadError, Reader};
+use evencast_tape::Ledger;
 
 pub trait Blocks {
     fn start(&self) -> u64;
@@ -13,6 +14,10 @@ pub trait Blocks {
     fn awaited(&self) -> Range<u64>;
     /// The first block that it holds from this one on, or else where it ends.
     fn next_held(&self, number: u64) -> u64;
+    /// The holes that it does not await.
+    fn missing(&self) -> Vec<Range<u64>>;
+    /// The roster of the block before this one, if the tape has a checkpoint between them.
+    fn roster_at_checkpoint(&self, number: u64) -> Option<u32>;
 }
 
 impl Blocks for Reader {
@@ -39,6 +44,15 @@ impl Blocks for Reader {
     fn next_held(&self, number: u64) -> u64 {
         self.next_held(number)
     }
+
+    fn missing(&self) -> Vec<Range<u64>> {
+        self.missing()
+    }
+
+    fn roster_at_checkpoint(&self, number: u64) -> Option<u32> {
+        let ledger = Ledger::decode(&self.base(number).ok()?.read().ok()?)?;
+        (ledger.blocks() == number).then_some(ledger.tip().roster.number)
+    }
 }
 
 #[cfg(test)]
@@ -59,6 +73,9 @@ pub mod stand_in {
         pub first: Cell<u64>,
         /// A block that the node has leapt over.
         pub awaited: Cell<Option<u64>>,
+        /// A block that no peer has any more.
+        pub gone: Cell<Option<u64>>,
+        pub unreadable: Cell<Option<u64>>,
     }
 
     pub fn roster() -> Roster {
@@ -104,6 +121,14 @@ pub mod stand_in {
             (number..self.end()).find(|&it| self.entry(it).is_ok()).unwrap_or(self.end())
         }
 
+        fn missing(&self) -> Vec<Range<u64>> {
+            self.gone.get().map(|it| it..it + 1).into_iter().collect()
+        }
+
+        fn roster_at_checkpoint(&self, _: u64) -> Option<u32> {
+            None
+        }
+
         fn start(&self) -> u64 {
             self.first.get()
         }
@@ -116,6 +141,10 @@ pub mod stand_in {
             match self.first.get() {
                 first if number < first => Err(ReadError::TooOld { first }),
                 _ if self.awaited.get() == Some(number) => Err(ReadError::NotYet),
+                _ if self.gone.get() == Some(number) => Err(ReadError::TooOld { first: number + 1 }),
+                _ if self.unreadable.get() == Some(number) => {
+                    Err(std::io::Error::other("a bad sector").into())
+                }
                 _ => self.entries.borrow().get(number as usize).cloned().ok_or(ReadError::NotYet),
             }
         }

@@ -294,6 +294,7 @@ mod tests {
 
     use super::*;
     use crate::blocks::stand_in::Tape;
+    use crate::kept_file::KeptFile;
 
     const ME: NodeId = NodeId(1);
     const EXPIRY: WallTime = WallTime::from_nanos(1000);

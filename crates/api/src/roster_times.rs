@@ -1,14 +1,19 @@
-//! Which roster was in force when, as far as this node's tape shows it and a firm depends on it.
+//! Which roster was in force when, as far as this node's tape has ever shown it and a firm depends on it.
 
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use evencast_types::{Firms, Roster, WallTime};
+use serde::{Deserialize, Serialize};
 
 use crate::blocks::Blocks;
+use crate::kept_file::KeptFile;
+
+/// The file's last sample is renewed so often, which is well within the time for which the tape keeps its blocks.
+const KEEP_EVERY: Duration = Duration::from_secs(30);
 
 /// Which roster was in force in one block.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sample {
     pub block: u64,
     pub end: WallTime,
@@ -22,6 +27,22 @@ pub struct RosterTimes {
     samples: Vec<Sample>,
     /// The blocks that the node was still fetching. None until its tape is open.
     awaited: Option<Range<u64>>,
+    /// The last roster that has restarted the tape, or 0.
+    restart: u32,
+}
+
+/// The samples on disk, since the log keeps an order for longer than the tape keeps the blocks around it.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct KeptTimes {
+    /// The digest of the venue's first roster.
+    venue: Option<[u8; 32]>,
+    restart: u32,
+    samples: Vec<Sample>,
+}
+
+impl KeptFile for KeptTimes {
+    const NAME: &str = "firms";
+    const HEADING: &str = "evencast firms 1";
 }
 
 /// What the tape shows of the roster at one instant.
@@ -32,20 +53,37 @@ pub struct Bounds {
     pub lack: Option<Lack>,
 }
 
-/// Something that the node has yet to get, with a number that changes as long as it is coming.
+/// Something that the node has yet to get. The number changes as long as the blocks are coming.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Lack {
     /// The first block that has not been read.
     LaterBlocks(u64),
     /// How far apart the first and last awaited blocks are.
     EarlierBlocks(u64),
-    /// The number of the node's own roster.
-    Roster(u32),
-    /// When the node last came into touch with the venue.
-    Contact(WallTime),
+    /// A roster that the tape names.
+    Roster,
+    /// Time in touch with the venue, in which it would have heard of a roster.
+    Contact,
 }
 
 impl RosterTimes {
+    pub fn from_kept(KeptTimes { venue, restart, samples }: KeptTimes, roster: &Roster) -> Self {
+        if venue == roster.digest_of(0) { Self { samples, awaited: None, restart } } else { Self::default() }
+    }
+
+    /// None if `kept` is recent enough, or if no firm has ever changed.
+    pub fn to_keep(&self, kept: &KeptTimes, roster: &Roster) -> Option<KeptTimes> {
+        let (last, earlier) = self.samples.split_last()?;
+        let is_recent = kept.samples.split_last().is_some_and(|(kept_last, kept_earlier)| {
+            (kept.restart, kept_earlier) == (self.restart, earlier) && last.end < kept_last.end + KEEP_EVERY
+        });
+        (!is_recent && may_differ(roster, 0, last.roster)).then(|| KeptTimes {
+            venue: roster.digest_of(0),
+            restart: self.restart,
+            samples: self.samples.clone(),
+        })
+    }
+
     pub fn is_open(&self) -> bool {
         self.awaited.is_some()
     }
@@ -63,7 +101,7 @@ impl RosterTimes {
         // Read first, so that a block which comes meanwhile is not taken for lost.
         self.awaited = Some(tape.awaited());
         let end = tape.end();
-        self.samples.retain(|it| it.block < end);
+        self.follow_restarts(roster);
         if end > self.unread() {
             self.samples.extend(sample(tape, end - 1..end));
         }
@@ -82,6 +120,20 @@ impl RosterTimes {
                 at += 1;
             }
         }
+    }
+
+    /// Forgets the blocks that the signers may have given up. Those that stand are read again, if the tape has them.
+    fn follow_restarts(&mut self, roster: &Roster) {
+        let restarts = || roster.committees().iter().filter_map(|it| Some((it.from, it.restart?.next)));
+        let Some((last, next)) = restarts().next_back() else { return };
+        if last > self.restart {
+            // A restart can take back the one before it.
+            let first = restarts().filter(|it| it.0 >= self.restart).map(|it| it.1).fold(next, u64::min);
+            self.samples.retain(|it| it.block < first);
+            self.restart = last;
+        }
+        // The tape's thread may have taken up that roster later than this one.
+        self.samples.retain(|it| it.block < next || it.roster >= last);
     }
 
     /// Whether a firm may be named, or a notice may end, after the sample at `low` and up to `high`.

@@ -16,7 +16,8 @@ use crate::acks::Watermarks;
 use crate::connection::Connection;
 use crate::context::Context;
 use crate::holders::is_roster_behind_log;
-use crate::kept_outcomes::{self, Kept};
+use crate::kept_file::KeptFile;
+use crate::kept_outcomes::Kept;
 use crate::mail::Question;
 use crate::old_orders::OldOrders;
 use crate::outcomes::Outcomes;
@@ -24,6 +25,7 @@ use crate::pool::Pool;
 use crate::precedence::ASK_EVERY;
 use crate::rates::Rates;
 use crate::room;
+use crate::roster_times::KeptTimes;
 use crate::scans::Scans;
 use crate::settings::{Settings, StartError};
 use crate::shared::{Shared, lock};
@@ -59,6 +61,7 @@ pub struct Server {
     /// Questions that the core has yet to answer.
     asked: Vec<Question>,
     outcomes_writer: Option<SyncSender<Kept>>,
+    times_writer: Option<SyncSender<KeptTimes>>,
     wake_core: Box<dyn Fn() + Send>,
     shared: Arc<Shared>,
     context: Context,
@@ -83,7 +86,12 @@ impl Server {
         }
         let shared =
             Arc::new(Shared::new(mio::Waker::new(poll.registry(), WAKER)?, Arc::clone(&settings.roster)));
-        let outcomes_file = settings.tape.data_dir().filter(|_| !is_archive).map(|it| it.join("outcomes"));
+        let data_dir = settings.tape.data_dir().filter(|_| !is_archive);
+        let [outcomes_file, times_file] =
+            [Kept::NAME, KeptTimes::NAME].map(|name| Some(data_dir?.join(name)));
+        if let Some(times) = times_file.as_deref().and_then(KeptTimes::read) {
+            shared.writer_facts.take_up(times);
+        }
         let kept = outcomes_file.as_deref().and_then(Kept::read).unwrap_or_default();
         let bell = Arc::clone(&shared);
         let pool = Arc::new(Pool::new(move || bell.wake_server()));
@@ -142,7 +150,8 @@ impl Server {
             next_tick: context.now,
             tape_end: 0,
             asked: Vec::new(),
-            outcomes_writer: outcomes_file.map(kept_outcomes::start_writer).transpose()?,
+            outcomes_writer: outcomes_file.map(Kept::start_writer).transpose()?,
+            times_writer: times_file.map(KeptTimes::start_writer).transpose()?,
             wake_core,
             shared,
             context,
@@ -224,6 +233,9 @@ impl Server {
         let has_grown = std::mem::replace(&mut self.tape_end, context.tape.shown_end()) != self.tape_end;
         if (is_tick || has_grown && context.writer_facts.expects_change()) && context.tape.is_open() {
             context.writer_facts.follow(&context.tape);
+            if let Some(writer) = &self.times_writer {
+                context.writer_facts.keep(|times| writer.try_send(times).is_ok());
+            }
         }
         let mut is_busy = context.outcomes.take_turn(context.marks.confirmed);
         context.handshake_time = HANDSHAKE_TIME;

@@ -11,12 +11,13 @@ use evencast_client::{
 };
 use evencast_replica::{Bookmark, ReadError, Reader, STOPPED_AFTER};
 use evencast_sys::host::clock;
-use evencast_tape::{Judge, Ledger, Placed};
+use evencast_tape::{Judge, Placed};
 use evencast_types::{Instant, NodeId, Now, Roster, WallTime, WriterName};
 
 use crate::context::Context;
 use crate::passages::{Form, Passage, Passages, piece_bytes, pieces};
 use crate::pool::Urgency;
+use crate::roster_before::{first_with_changes, roster_before};
 use crate::seek::Seek;
 use crate::snapshots::SnapshotFile;
 use crate::stall::Stall;
@@ -77,8 +78,10 @@ pub struct Reading {
     seek: Option<Seek>,
     /// A part of a block whose roster the node has yet to get.
     early: Option<Block>,
-    /// That of the last part which has been sent.
+    /// That of the last part which has been sent, or of the block before the first.
     last_roster: Option<u32>,
+    /// The first block's changes depend on the block before it, which is on its way.
+    awaited: Option<u64>,
     snapshot: Option<SnapshotFile>,
     parts: VecDeque<TapeMessage>,
     passages: Arc<Passages>,
@@ -111,6 +114,7 @@ impl Reading {
             seek: None,
             early: None,
             last_roster: None,
+            awaited: None,
             snapshot: None,
             parts: VecDeque::new(),
             is_copying: false,
@@ -199,7 +203,7 @@ impl Reading {
                 && !self.is_held
                 && self.tape.is_open()
                 && self.seek.as_ref().is_none_or(|it| it.can_step(&self.tape))
-                && self.next.is_none_or(|next| self.tape.has_come(next))
+                && self.next.into_iter().chain(self.awaited).all(|it| self.tape.has_come(it))
     }
 
     /// Reads one entry at most, and sends one part's worth of it.
@@ -232,27 +236,12 @@ impl Reading {
             return None;
         }
         members::name_firms(&mut part, &roster);
-        let before = match (self.last_roster.replace(part.roster), part.number.checked_sub(1)) {
-            (None, Some(number)) => self.roster_of(number).map(Some),
-            (last, _) => Some(last),
-        };
-        part.changes = part.changes.zip(before).map(|(mut changes, before)| {
-            if before != Some(part.roster) {
-                changes.extend(members::changes(&roster, before, part.roster));
-                changes.sort_unstable();
-            }
-            changes
-        });
-        Some(part)
-    }
-
-    /// If that block is gone, the checkpoint that follows it has its roster.
-    fn roster_of(&self, number: u64) -> Option<u32> {
-        if let Ok(entry) = self.tape.entry(number) {
-            return entry.certified.blocks.iter().find(|it| it.number == number).map(|it| it.roster.number);
+        let before = self.last_roster.replace(part.roster);
+        if let Some(changes) = part.changes.as_mut().filter(|_| before != Some(part.roster)) {
+            changes.extend(members::changes(&roster, before, part.roster));
+            changes.sort_unstable();
         }
-        let ledger = Ledger::decode(&self.tape.base(number + 1).ok()?.read().ok()?)?;
-        (ledger.blocks() == number + 1).then_some(ledger.tip().roster.number)
+        Some(part)
     }
 
     /// None if the passage's next part has nothing for this reader.
@@ -299,7 +288,7 @@ impl Reading {
             Some(_) => Form::Writers,
             None => Form::Orders,
         };
-        match self.passages.open(form, next, &mut self.bookmark) {
+        match self.open(form, next) {
             Ok(passage) => (self.next, self.passage) = (Some(passage.numbers().end), Some((passage, next))),
             Err(ReadError::NotYet) => {}
             Err(ReadError::TooOld { first }) => self.end_with(TapeMessage::TooOld { first }),
@@ -309,6 +298,22 @@ impl Reading {
             }
             Err(_) => self.fail_at(next),
         }
+    }
+
+    /// A reader of orders is given no block whose changes the node cannot tell.
+    fn open(&mut self, form: Form, number: u64) -> Result<Passage, ReadError> {
+        let passage = match self.passages.open(form, number, &mut self.bookmark) {
+            Err(ReadError::TooOld { first }) if form == Form::Orders => {
+                return Err(ReadError::TooOld { first: first_with_changes(&self.tape, first) });
+            }
+            passage => passage?,
+        };
+        if form == Form::Orders && self.last_roster.is_none() {
+            let before = roster_before(&self.tape, number);
+            self.awaited = matches!(before, Err(ReadError::NotYet)).then(|| number - 1);
+            self.last_roster = before?;
+        }
+        Ok(passage)
     }
 
     /// A writer's connection goes on taking orders, and only blocks give their outcomes.
@@ -434,13 +439,14 @@ fn no_proof_page(tape: &Reader, number: u64, error: ReadError) -> (&'static str,
 
 #[cfg(test)]
 mod tests {
+    use std::os::unix::fs::FileExt;
+
     use evencast_client::binary;
 
     use super::*;
     use crate::stall::MOST_STUCK_TICKS;
 
-    /// What a writer is told in so many ticks. Of a block, that is its number.
-    fn told(reading: &mut Reading, ticks: u32) -> Vec<Result<u64, TapeMessage>> {
+    fn messages(reading: &mut Reading, ticks: u32) -> Vec<Message> {
         let mut wire = Wire::default();
         for _ in 0..ticks {
             reading.handle_tick(&mut wire);
@@ -450,7 +456,12 @@ mod tests {
         }
         let mut output = bytes::BytesMut::from(&wire.buffers.output[..]);
         let frames = std::iter::from_fn(|| binary::split_frame(&mut output).unwrap());
-        let news = frames.filter_map(|it| match binary::decode_message(it).unwrap() {
+        frames.map(|it| binary::decode_message(it).unwrap()).collect()
+    }
+
+    /// What a writer is told in so many ticks. Of a block, that is its number.
+    fn told(reading: &mut Reading, ticks: u32) -> Vec<Result<u64, TapeMessage>> {
+        let news = messages(reading, ticks).into_iter().filter_map(|it| match it {
             Message::Tape(TapeMessage::Block(block)) => Some(Ok(block.number)),
             Message::Tape(end @ (TapeMessage::TooOld { .. } | TapeMessage::Unreadable { .. })) => {
                 Some(Err(end))
@@ -458,6 +469,24 @@ mod tests {
             _ => None,
         });
         news.collect()
+    }
+
+    /// 174.1.
+    #[test]
+    fn the_block_after_a_hole_comes_with_its_firms_and_changes() {
+        let dir = tempfile::tempdir().unwrap();
+        let vault = crate::passages::tests::tape(dir.path());
+        let paths = std::fs::read_dir(&dir).unwrap().map(|it| it.unwrap().path());
+        let path = paths.max_by_key(|it| it.metadata().unwrap().len()).unwrap();
+        let file = std::fs::File::options().write(true).open(&path).unwrap();
+        file.write_all_at(b"damage", path.metadata().unwrap().len() / 8 * 5).unwrap();
+        assert!(vault.reader().entry(2).is_err());
+
+        let roster = Arc::new(ArcSwap::from_pointee(crate::blocks::stand_in::roster()));
+        let reading = Reading::new(&Passages::new(vault.reader().clone()), Some(3));
+        let told = messages(&mut reading.of_orders(Selection::default(), &roster, WallTime::ZERO), 1);
+        let first = told.iter().position(|it| matches!(it, Message::Tape(TapeMessage::Block(_)))).unwrap();
+        assert!(matches!(told[first - 1], Message::Tape(TapeMessage::Members(_))), "{:?}", told[first - 1]);
     }
 
     fn writer(tape: Reader) -> Reading {

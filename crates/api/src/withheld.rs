@@ -57,8 +57,8 @@ impl Withheld {
     /// Whether a record of the log's tail may be shown now. If not, [`catch_up`](Self::catch_up) gives it later.
     pub fn admit(&mut self, record: &Record, feed: &Feed) -> bool {
         match record {
-            Record::Batch { batch, .. } => {
-                !self.held.contains_key(&batch.header().publisher) && self.admit_batch(batch, feed)
+            Record::Batch { batch, arrived, .. } => {
+                !self.held.contains_key(&batch.header().publisher) && self.admit_batch(batch, *arrived, feed)
             }
             _ => record.closes().is_none_or(|(publisher, end)| {
                 !self.held.contains_key(&publisher) || end.0 <= feed.position(publisher)
@@ -66,11 +66,11 @@ impl Withheld {
         }
     }
 
-    fn admit_batch(&mut self, batch: &Batch, feed: &Feed) -> bool {
+    fn admit_batch(&mut self, batch: &Batch, arrived: WallTime, feed: &Feed) -> bool {
         if !batch.has_writers() {
             return true;
         }
-        let (publisher, subject) = (batch.header().publisher, Subject::of(batch));
+        let (publisher, subject) = (batch.header().publisher, Subject::of(batch, arrived));
         if self.facts.must_wait(subject, (self.clock)().wall) {
             self.held.insert(publisher, Some(Wait::Firm(subject)));
             return false;
@@ -156,7 +156,8 @@ impl Withheld {
                 self.held.remove(&publisher);
                 break;
             };
-            if !self.admit_batch(&batch, feed) {
+            // The publisher's first batch has waited already, so it does not matter when this one came.
+            if !self.admit_batch(&batch, batch.header().instant, feed) {
                 break;
             }
             next = batch.header().end();

@@ -344,10 +344,15 @@ fn encode_conditions(
     frame(out, kind::CONDITIONS, |out| {
         put_code(out, &FLAGS, expired);
         conditions.encode(out);
-        if let Some(firm) = firm {
-            out.put_u16_le(firm.0);
-            out.put_u32_le(other_firms.len() as u32);
-            other_firms.iter().for_each(|it| out.put_u16_le(it.0));
+        // A client that knows nothing of the doubt needs a firm here.
+        let mut firms = firm.iter().chain(other_firms);
+        if let Some(first) = firms.next() {
+            out.put_u16_le(first.0);
+            out.put_u32_le(firms.clone().count() as u32);
+            firms.for_each(|it| out.put_u16_le(it.0));
+            if firm.is_none() {
+                put_code(out, &FLAGS, true);
+            }
         }
     });
 }
@@ -385,9 +390,12 @@ pub fn decode_message(mut frame: Bytes) -> Result<Message, DecodeError> {
         kind::UNKNOWN => Message::Unknown { id: get_id(body)?, sequence: body.try_get_u64_le()? },
         kind::CONDITIONS => {
             let (expired, conditions) = (get_code(body, &FLAGS)?, get_conditions(body)?);
-            let firm = conditions.writer.map(|_| get_node(body)).transpose()?;
+            let mut firm = conditions.writer.map(|_| get_node(body)).transpose()?;
             let count = if firm.is_some() && !body.is_empty() { body.try_get_u32_le()? } else { 0 };
-            let other_firms = (0..count).map(|_| get_node(body)).collect::<Result<_, _>>()?;
+            let mut other_firms: Vec<_> = (0..count).map(|_| get_node(body)).collect::<Result<_, _>>()?;
+            if firm.is_some() && !body.is_empty() && get_code(body, &FLAGS)? {
+                other_firms.splice(..0, firm.take());
+            }
             Message::Conditions { expired, firm, other_firms, conditions }
         }
         kind::REFUSED => Message::Refused { id: get_id(body)?, reason: get_refusal(body)? },

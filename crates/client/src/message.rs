@@ -318,10 +318,11 @@ pub struct Order {
     /// Its instant, or its arrival here, is after its expiry. The tape has the last word.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub expired: bool,
-    /// For a writer's order, its publisher's firm at its instant.
+    /// For a writer's order, its publisher's firm at its instant. None if the node cannot tell which of
+    /// `other_firms` that was.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub firm: Option<NodeId>,
-    /// The roster has changed since the writer opened, so its other orders may have come under these firms.
+    /// The writer's orders may have come under these firms too, since the roster has changed.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub other_firms: Vec<NodeId>,
     #[serde(flatten)]

@@ -99,6 +99,22 @@ proptest! {
 }
 
 #[test]
+fn a_firm_that_is_in_doubt_is_left_out_and_an_earlier_client_still_finds_one() {
+    let writer = Some(WriterTag { name: "m".parse().unwrap(), act: Act::Write { number: 9, turn: 1 } });
+    let message = |firm: Option<u16>, others: &[u16]| evencast_client::Message::Conditions {
+        expired: false,
+        firm: firm.map(NodeId),
+        other_firms: others.iter().copied().map(NodeId).collect(),
+        conditions: Conditions { expires: None, writer },
+    };
+    let mut bytes = Vec::new();
+    binary::encode_message(&message(None, &[2, 1]), &mut bytes);
+    let frame = binary::split_frame(&mut BytesMut::from(&bytes[..])).unwrap().unwrap();
+    assert_eq!(binary::decode_message(frame.slice(..frame.len() - 1)).unwrap(), message(Some(2), &[1]));
+    assert_eq!(binary::decode_message(frame).unwrap(), message(None, &[2, 1]));
+}
+
+#[test]
 fn an_id_is_hex_digits_or_a_uuid_and_nothing_else() {
     let uuid = json::parse_id("123e4567-e89b-12d3-a456-426614174000").unwrap();
     assert_eq!(uuid, OrderId(0x123e4567_e89b_12d3_a456_426614174000));

@@ -61,7 +61,7 @@ class Block:
     lapsed: list[Lapse] = field(default_factory=list)
     """These came before the first of its orders."""
     changes: list[MemberChange] | None = field(default_factory=list)
-    """`None` if the node cannot tell, as an earlier release cannot. Only writers' orders then have firms."""
+    """`None` from a node of an earlier release that cannot tell. Only writers' orders then have firms."""
 
 
 @dataclass(slots=True)

@@ -148,7 +148,9 @@ class Cursor:
         if order.sequence < self.positions.get(publisher, 0):
             return False
         abandoned, its_mark = self._abandoned[publisher], mark(order)
-        if (firm := order.firm) is not None:
+        if (firm := order.firm) is None and order.other_firms:
+            firm = order.other_firms[0]
+        if firm is not None:
             judged = self.copies.judge(order, firm)
         # A repeat is remembered too, since it can be abandoned in its turn.
         self._recent[publisher].push(order, its_mark)

@@ -67,9 +67,9 @@ class Order:
     expires_ns: int | None = None
     # Only the tape says whether a writer's order counts.
     writer: Turn | Opening | None = None
-    # For a writer's order, its publisher's firm at its instant.
+    # For a writer's order, its publisher's firm at its instant. None if the node cannot tell.
     firm: int | None = None
-    # The roster has changed since the writer opened, so its other orders may have come under these firms.
+    # The writer's orders may have come under these firms too, since the roster has changed.
     other_firms: tuple[int, ...] = field(default=(), repr=False, compare=False)
 
 

@@ -313,10 +313,13 @@ def _decode_conditional(conditions: bytes, frame: bytes) -> Order:
     order.expired = bool(conditions[0])
     order.expires_ns, order.writer, end = _conditions.decode(conditions, 1)
     if order.writer:
-        [order.firm] = struct.unpack_from("<H", conditions, end)
+        [firm] = struct.unpack_from("<H", conditions, end)
+        order.firm = firm
         if rest := conditions[end + 2 :]:
             [count] = struct.unpack_from("<I", rest)
             order.other_firms = struct.unpack_from(f"<4x{count}H", rest)
+            if any(rest[4 + 2 * count :][:1]):  # The firm is in doubt.
+                order.firm, order.other_firms = None, (firm, *order.other_firms)
     return order
 
 

@@ -21,7 +21,7 @@ fn order(words: &[&str], number: impl Fn(usize) -> u64) -> Event {
         "instant_ns": time, "arrived_ns": time, "arrival": "on_time",
         "writer": {"name": "m", "number": number(3), "turn": number(5)},
         "text": if ["renewal", "stale"].contains(&words[8]) { "" } else { words[8] },
-        "firm": number(9), "other_firms": Vec::from_iter((10..words.len()).map(&number)),
+        "firm": (words[9] != "?").then(|| number(9)), "other_firms": Vec::from_iter((10..words.len()).map(&number)),
     });
     json::decode_event(order.to_string().as_bytes()).unwrap().unwrap()
 }

@@ -109,7 +109,7 @@ pub struct Block {
     /// The writers whose leases ran out before the first of its orders.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub lapsed: Vec<Lapse>,
-    /// In order of member. None if the node cannot tell, as one of an earlier release cannot.
+    /// In order of member. None from a node of an earlier release that cannot tell, and in a writer's blocks.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub changes: Option<Vec<MemberChange>>,
     pub orders: Vec<TapeOrder>,
