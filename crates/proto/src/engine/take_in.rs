@@ -30,7 +30,15 @@ impl<S: Suite, L: Store> Core<S, L> {
     ) {
         let header = *batch.header();
         let publisher = header.publisher;
-        if !timed && self.repair.backfill.take(arrived, &mut self.streams.store, from, &batch) {
+        if !timed
+            && self.repair.backfill.take::<S, L>(
+                arrived,
+                &self.context.roster,
+                &mut self.streams.store,
+                from,
+                &batch,
+            )
+        {
             return;
         }
         // A barred member's signature shows nothing, as if its key had ended. The tape says what stands.

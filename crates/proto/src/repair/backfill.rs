@@ -1,12 +1,13 @@
 //! Fetches a range of a chain whose last hash is known. Each batch names the hash of the one before it, so they come
-//! the latest first, from anyone, and need no signature and no vote. See `journal/one-backfill.md`.
+//! the latest first, from anyone, and need no vote. See `journal/one-backfill.md`.
 //!
 //! A round asks some peers at once whether they hold any of the range, and then fetches from those that may, in turn.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use evencast_types::{Instant, NodeId, Now, Sequence};
+use evencast_types::{Instant, NodeId, Now, Roster, Sequence};
 
 use crate::ID_MEMORY;
 use crate::admission::pace::Pace;
@@ -14,6 +15,7 @@ use crate::context::{Context, quorum};
 use crate::crypto::Suite;
 use crate::repair::anti_entropy::PAUSE;
 use crate::repair::spacing::{MOST_TORN_ROUNDS, Spacing};
+use crate::repair::turns::{TURN, Turns};
 use crate::store::{Hole, Store};
 use crate::stream::Streams;
 use crate::wire::batch::{Batch, Place, Receipt};
@@ -39,8 +41,6 @@ const HOLDERS_WAIT: Duration = Duration::from_secs(15);
 const PUBLISHERS_WAIT: Duration = ID_MEMORY;
 /// How long after one hole is given up the chain's next counts as part of the same replay.
 const EXCUSED_FOR: Duration = Duration::from_secs(10);
-/// A peer whose pieces come is asked again for this long after its last whole batch. Then the others have their turns.
-const TURN: Duration = Duration::from_secs(2);
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 
 struct Filling {
@@ -56,6 +56,8 @@ struct Filling {
     spacing: Spacing,
     /// The peer that is being fetched from, and when it was first asked.
     turn: Option<(NodeId, Instant)>,
+    turns: Turns,
+    unsigned: Unsigned,
     /// Those that have seemed to hold some of it, and have not denied that since.
     likely: BTreeSet<NodeId>,
     /// Those that have been asked, each with whether it has ever answered.
@@ -63,6 +65,16 @@ struct Filling {
     excused: Option<Excused>,
     fetch: Option<UnderWay>,
     round: Round,
+}
+
+/// No hash covers a signature, so a peer can spoil a true batch. One with a bad signature is taken only after a whole
+/// round has brought no better, as when the roster no longer has its key.
+#[derive(Default)]
+struct Unsigned {
+    /// How many may be taken now.
+    left: u32,
+    /// How many the last such round allowed. Each allows twice as many, until a good signature comes.
+    allowed: u32,
 }
 
 /// The peers that a replay has waited for in vain at one hole. A chain may have hundreds of gaps, so at its later
@@ -83,6 +95,10 @@ struct UnderWay {
     offer: Option<Receipt>,
     has_helped: bool,
     has_pieces: bool,
+    /// It has given a batch with a bad signature, so the rest of its answer is not checked.
+    is_suspect: bool,
+    /// Its turn has ended in the middle of its answer.
+    has_had_turn: bool,
     /// What it has given before its turn, by end. One datagram that is overtaken must not waste the rest of a fetch.
     early: BTreeMap<Sequence, Batch>,
     early_bytes: usize,
@@ -102,6 +118,8 @@ struct Round {
     behind: usize,
     /// The latest batch in the hole that each of them gave instead.
     offers: Vec<Receipt>,
+    /// Those that gave the batch with a bad signature.
+    spoilers: Vec<NodeId>,
 }
 
 #[derive(Default)]
@@ -126,15 +144,33 @@ impl Backfill {
         let Some(filling) = self.holes.get_mut(&publisher) else { return };
         if let Some(fetch) = filling.fetch.as_mut().filter(|it| it.peer == from) {
             fetch.has_pieces = true;
-            filling.due = filling.due.max(filling.turn_ends().min(now) + ANSWER_TIME);
+            if !fetch.has_had_turn {
+                filling.due = filling.due.max(filling.turn_ends().min(now) + ANSWER_TIME);
+            }
         }
     }
 
     /// True if `batch` was the next that the log needs.
-    pub fn take<L: Store>(&mut self, now: Now, store: &mut L, from: NodeId, batch: &Batch) -> bool {
+    pub fn take<S: Suite, L: Store>(
+        &mut self,
+        now: Now,
+        roster: &Roster,
+        store: &mut L,
+        from: NodeId,
+        batch: &Batch,
+    ) -> bool {
         let (publisher, end) = (batch.header().publisher, batch.header().end());
-        let Some(Filling { hole, progress_at, due, window_bytes, fetch: Some(fetch), .. }) =
-            self.holes.get_mut(&publisher)
+        let Some(Filling {
+            hole,
+            progress_at,
+            due,
+            window_bytes,
+            turns,
+            unsigned,
+            round,
+            fetch: Some(fetch),
+            ..
+        }) = self.holes.get_mut(&publisher)
         else {
             return false;
         };
@@ -145,8 +181,19 @@ impl Backfill {
         if fetch.offer.is_none_or(|offer| offer.header.end() < end) {
             fetch.offer = Some(batch.receipt());
         }
-        if fetch.early_bytes <= *window_bytes as usize {
+        if fetch.early_bytes <= *window_bytes as usize && !fetch.is_suspect {
             fetch.early_bytes += batch.bytes().len();
+            let receipt = batch.receipt();
+            let (is_next, is_signed) = (receipt.place() == last, receipt.was_signed::<S>(roster));
+            if is_next && is_signed {
+                *unsigned = Unsigned::default();
+            } else if is_next && unsigned.left > 0 {
+                unsigned.left -= 1;
+            } else if !is_signed {
+                fetch.is_suspect = true;
+                round.spoilers.extend(is_next.then_some(from));
+                return is_next;
+            }
             fetch.early.insert(end, batch.clone());
         }
         while let Some(batch) =
@@ -155,7 +202,10 @@ impl Backfill {
             let previous = batch.header().previous;
             store.fill(batch, now.wall);
             (hole.last, *progress_at, fetch.has_helped) = (previous, now.mono, true);
-            *due = (*due).max(now.mono + ANSWER_TIME);
+            fetch.has_had_turn = fetch.has_had_turn || !turns.handle_help(now.mono, from);
+            if !fetch.has_had_turn {
+                *due = (*due).max(now.mono + ANSWER_TIME);
+            }
         }
         hole.last != last
     }
@@ -176,7 +226,10 @@ impl Backfill {
             round.trimmed += usize::from(is_trimmed);
         } else if let Some(fetch) = fetch.as_ref().filter(|fetch| fetch.peer == from) {
             // If the latest batch that it sent was lost on the way, its answer says nothing of what it lacks.
-            if !fetch.has_helped && fetched.sent == fetch.offer.map_or(after, |offer| offer.header.end()) {
+            if !fetch.has_helped
+                && !round.spoilers.contains(&from)
+                && fetched.sent == fetch.offer.map_or(after, |offer| offer.header.end())
+            {
                 let offer = fetch.offer.filter(|offer| offer.header.end() < last.end);
                 round.offers.extend(offer);
                 round.empty.push(from);
@@ -230,11 +283,19 @@ impl Backfill {
             self.holes.values_mut().filter(|it| it.due <= now && store.has_room()).collect();
         due.sort_by_key(|filling| filling.due);
         for filling in due {
+            filling.round.holders.sort_by_key(|&peer| Reverse(filling.turns.rank(peer)));
             if let Some(peer) = filling.round.holders.pop_if(|_| fetches < MOST_FETCHES) {
                 filling.fetch_from(now, context, peer);
                 fetches += 1;
             } else if !filling.round.holders.is_empty() {
                 continue;
+            } else if filling.unsigned.left == 0
+                && !filling.round.spoilers.is_empty()
+                && !filling.round.asked.is_empty()
+            {
+                let allowed = filling.unsigned.allowed.saturating_mul(2).max(1);
+                filling.unsigned = Unsigned { left: allowed, allowed };
+                filling.round.holders = std::mem::take(&mut filling.round.spoilers);
             } else if filling.is_hopeless(now, context, streams) {
                 let rest = filling.proven_offer::<S, L>(context, streams);
                 streams.store.give_up(filling.hole, rest);
@@ -269,6 +330,8 @@ impl Filling {
             window_bytes: WINDOW_BYTES[0],
             spacing: Spacing::default(),
             turn: None,
+            turns: Turns::default(),
+            unsigned: Unsigned::default(),
             likely: BTreeSet::new(),
             heard: BTreeMap::new(),
             excused,
@@ -277,13 +340,17 @@ impl Filling {
         }
     }
 
+    /// A peer whose pieces come is asked again until then, though they make no whole batch.
     fn turn_ends(&self) -> Instant {
         self.turn.map_or(Instant::ZERO, |(_, began)| began.max(self.progress_at) + TURN)
     }
 
-    /// A peer that has helped is asked again, and what others said of later batches no longer counts.
+    /// A peer that has helped is asked again while its turn lasts, and what others said of later batches no longer counts.
     fn end_fetch(&mut self, now: Instant, has_ended: bool) {
-        let Some(UnderWay { peer, has_helped, has_pieces, early, .. }) = self.fetch.take() else { return };
+        let Some(UnderWay { peer, has_helped, has_pieces, has_had_turn, early, .. }) = self.fetch.take()
+        else {
+            return;
+        };
         let ([least, most], has_all_come) = (WINDOW_BYTES, has_ended && has_helped && early.is_empty());
         self.window_bytes = if has_all_come { (2 * self.window_bytes).min(most) } else { least };
         if has_pieces && has_ended {
@@ -299,11 +366,13 @@ impl Filling {
             self.likely.remove(&peer);
         } else {
             self.likely.insert(peer);
-            self.round.holders.extend((has_pieces && now < self.turn_ends()).then_some(peer));
+            let is_torn = has_pieces && !self.round.spoilers.contains(&peer);
+            self.round.holders.extend((is_torn && now < self.turn_ends()).then_some(peer));
         }
         if has_helped {
             self.excused = None;
-            (self.round, self.spacing.torn) = (Round { holders: vec![peer], ..Round::default() }, 0);
+            let holders = Vec::from_iter((!has_had_turn).then_some(peer));
+            (self.round, self.spacing.torn) = (Round { holders, ..Round::default() }, 0);
         }
     }
 
@@ -402,6 +471,8 @@ impl Filling {
             offer: None,
             has_helped: false,
             has_pieces: false,
+            is_suspect: false,
+            has_had_turn: false,
             early: BTreeMap::new(),
             early_bytes: 0,
         });

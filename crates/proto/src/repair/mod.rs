@@ -21,6 +21,7 @@ mod search;
 mod serve;
 mod spacer;
 mod spacing;
+mod turns;
 mod want;
 mod withheld;
 

@@ -18,6 +18,7 @@ use crate::repair::famine::{self, Famine};
 use crate::repair::live::Live;
 use crate::repair::neighbours::Neighbours;
 use crate::repair::search::Search;
+use crate::repair::turns::Turns;
 use crate::store::Store;
 use crate::stream::Streams;
 use crate::stream::embargo::embargo_for;
@@ -95,6 +96,8 @@ pub(super) struct Want {
     sources: SmallVec<[NodeId; 24]>,
     /// Moves on with each round that brings nothing: to another source, after a longer pause.
     turn: u32,
+    /// Of the sources that help, while the chain is behind.
+    turns: Turns,
 }
 
 impl Want {
@@ -287,6 +290,11 @@ impl Want {
         self.catch_up.judge_helpers(last, answer.filter(|it| it.sent <= head));
         self.search.record(peer, has_helped, answer);
         self.catch_up.source = (has_helped && answer.is_some_and(|it| it.head > head)).then_some(peer);
+        if !self.holds_up_start && head >= streams.final_head(publisher).end {
+            self.turns = Turns::default();
+        } else if has_helped && !self.turns.handle_help(now, peer) {
+            self.catch_up.source = None;
+        }
         let is_spaced = self.catch_up.spacing.gap_us > 0;
         let has_ended = |at: Instant| if is_spaced { at + LONGEST_LULL <= now } else { !has_helped };
         if answer.is_none() && last_piece_at.is_some_and(has_ended) {
@@ -453,6 +461,7 @@ impl Want {
         sources.sort_by_key(|&peer| (context.rtt(peer) > reach, !self.claims.is_from(peer)));
         sources.push(publisher);
         sources.extend(context.random_peer());
+        sources.sort_by_key(|&peer| self.turns.rank(peer));
         let distinct =
             |&(place, peer): &(usize, &NodeId)| context.is_up(*peer) && !sources[..place].contains(peer);
         let choices: SmallVec<[NodeId; 16]> =
