@@ -22,7 +22,7 @@ The cost is that an attacker who holds most of a node's known clerks and its for
 
 The submitting node and each clerk now tell every clerk, so no clerk waits for a second hop.
 
-An admission of 1,000 with a revocation behind it reached three clerks of four in 3 s on real daemons, in one run on a busy machine. The fourth was the revoked one. Before, no clerk had either after 45 s.
+An admission of 1,000 with a revocation behind it reached three clerks of four on real daemons in 3, 7, 9, 9 and 10 s. The fourth was the revoked one. The machine had 32 cores, and a load of about 110 in the first run, and of over 800 in the last three, which ran at once. So we have not shown the aim of 5 s on quiet cores, and did not trace the slower runs. The simulated spread meets it with 4 and 7 clerks, and takes no account of processor time or of the limit on what a node serves. Before, no clerk had either roster after 45 s.
 
 **What is left.** A roster must still arrive before the one that follows it. A fetch brings 37 KB in each round trip, so by arithmetic the largest admission, of 4 MiB, takes 17 s to reach a clerk that is 75 ms away. A revocation that is submitted in that time waits for the rest of it.
 
