@@ -30,3 +30,21 @@ The tester's runs of `sim tape --scenario forks --nodes 1000 --flow capped --rea
 - **A leader's excuse.** A backlog excuses a leader's delays only in its own judgement of itself, and only up to one timeout. A false clerk could always lie about that, so it gains nothing.
 - **Fewer different late rows, which was left out.** The trial had clerks name only one batch a second of a chain that is being repaired, which delays such a chain's newest row by 300 ms. It was meant to shrink the proposals after a partition. Alone, it did not: a leader's busiest second had 70.7 MB with it and 61.8 MB without, and the backlog was final after 4.0 s and 3.7 s (`--scenario cut-off --nodes 1000 --flow capped --seed 81 --seconds 20`, with no charge, one run of each).
 - **The log.** The trial wrote four lines a second, and one for each view that it gave up. A clerk now writes one a second once the tape is 2 s behind, and slows to one a minute.
+
+## Where it stands
+
+These are `sim tape --nodes 1000 --flow capped --real-signatures --charge 1.5`, with 31 clerks at 20,000 orders a second, on new seeds. The machine had five to ten times as many busy threads as cores. A mean clerk's work then measured 0.27 to 0.37 cores, against 0.13 on a quieter machine, and a leader's 0.64 to 0.89. So this charge is at least as hard as a third of a core would be there. With `--charge 3` on seed 8011 the tape fell behind even with no attack, and under `forks` it was 4.6 s behind and rising after 8 s. A calm venue's worst lag is 0.9 s, at its start. The runs had the trial below in them, and nothing was run among 4,000 publishers.
+
+| Scenario | Seed 8021 | Seed 8022 | Seed 8023 | Goal |
+|---|---|---|---|---|
+| `tangles`: one member offers rival openings twice a second, for 5 s | 1.22 s | 1.06 s | 1.00 s | 1 s, narrowly missed |
+| `forks`: 15% of the members fork at once | 1.46 s | 1.77 s | 1.28 s | 2 s, met |
+| `shares`: 15% offer their whole shares to two fifths of the clerks | | | | 2 s, [not met](bugs/180.9-offered-shares-hold-up-the-tape.md) |
+| `quorum-returns` | 8.5 s, and 5.6 s six seconds after the return | | | Under 1 s within 5 s, not met |
+| `cut-off` | 4.8 s and rising, seven seconds after the heal | | | The same, not met |
+
+## A second try at the proposals after a partition
+
+I guessed that the first trial had gained nothing because it still let each clerk name its own last batch. So I had all clerks name the batch that crosses the roundest sequence number, and 20 desks then named 3 different rows. The commit is "Try naming one agreed row of a chain that is being repaired". It gained nothing either. A leader's busiest second had 38.2 MB with it and 40.2 MB without, and the backlog was final after 2.9 s and 2.8 s (`cut-off`, seed 81, 6,000 orders a second, no charge).
+
+So the rows that do not count are not what fills the proposals. My next guess is the entries themselves. A print names only one of a publisher's last 32 batches, so nearly every entry of a returning chain goes whole, in 42 bytes. A block may carry 16,384 of those, which is 690 KB, and the proposals were of 425 to 730 KB. The cure would be to give only a chain's last row, since a voter must hold its ancestors anyway, and that needs a new short form.

@@ -25,4 +25,6 @@
 | Short proposals of 65,536 rows, which 128 reports each name | 184 ms | 9 MB |
 | Proposals of two million changes of writers | 141 ms | 55 MB |
 
+Before the fix, the empty first pieces took 24 s.
+
 The prices are a few times the measured work, and do not fall with the number of clerks. So ten false clerks of 31 can still take most of a core between them. That is not measured.

@@ -21,4 +21,4 @@ My first guess was that a leader waits for batches that its first blocks do not 
 
 ## The partition
 
-`sim tape --scenario cut-off --nodes 1000 --flow capped` shows it with no cheat, if the clerks are charged for their work. While the returning chains are being repaired, each clerk names another newest late row of each, and a proposal gives every one of those whole. [badly-served-batches](../badly-served-batches.md) has the figures. A charged run does not repeat exactly, so CI has no test of it.
+`sim tape --scenario cut-off --nodes 1000 --flow capped` shows it with no cheat, if the clerks are charged for their work. A leader then sends 40 to 60 MB/s. Two ways to have the clerks name fewer different late rows were built, and neither changed that. [badly-served-batches](../badly-served-batches.md) has the figures. A charged run does not repeat exactly, so CI has no test of it.

@@ -2,7 +2,7 @@
 
 A tester, a model, reproduced this part of [160.3](160.3-the-tape-stops-when-many-are-barred.md) at 8faa7a69, with 31 real clerks beside 1,000 simulated nodes.
 
-**How it showed.** When 150 members forked at once, and each clerk had a third of a core, the simulated tape fell 13 to 20 s behind and was still falling. With no forks, or with half a core, it stayed within 1.4 s.
+**How it showed.** When 150 members forked at once, and each clerk had a third of a core, the simulated tape fell 13 to 20 s behind and the lag was still rising. With no forks, or with half a core, it stayed within 1.4 s.
 
 **Cause.** Three faults fed each other.
 

@@ -14,4 +14,4 @@ A tester, a model, found it at 8faa7a69, with seven real clerks and 8,000 batche
 
 **What it costs.** A false clerk can make a leader wait twice in a term, and no longer once. Colluders who give one honest clerk many timely batches can have 16 times as many stuffed rows in a proposal.
 
-**Tests.** `so_do_those_of_a_busy_venue_whose_witnesses_lose_a_few_datagrams`, with the real engine, and `no_report_is_dropped_as_an_outlier_if_a_slots_orders_need_its_word`.
+**Tests.** `so_do_those_of_a_busy_venue_whose_witnesses_lose_a_few_datagrams`, with the real engine, where 14,349 of 15,934 batches were late without the fix, and `no_report_is_dropped_as_an_outlier_if_a_slots_orders_need_its_word`.

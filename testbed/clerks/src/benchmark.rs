@@ -29,6 +29,8 @@ const UNAWARE_MS: u64 = 3000;
 /// About what a real clerk takes on a crowded host, unless its own time is charged.
 const CHECK_US: u64 = 80;
 const BURST_MS: u64 = 2000;
+/// A desk has room for so many batches of the largest size.
+const DESK_BATCHES: usize = 8192;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Scenario {
@@ -41,6 +43,10 @@ pub enum Scenario {
     Withheld,
     /// 15% of the members fork their chains at once, and are barred
     Forks,
+    /// One member offers rival openings with long chains, twice a second
+    Tangles,
+    /// 15% of the members each offer their whole share of a desk to two fifths of the clerks
+    Shares,
     /// The leader is killed a third of the way in, and started again at two thirds
     LeaderDies,
     /// A third of the clerks lose power for 5 s, which leaves no quorum
@@ -187,6 +193,12 @@ pub fn run(options: &Options) -> Figures {
     members.shuffle(&mut rng);
     let shares = evencast_world::shares(options.flow, &members);
     let backdaters = members.split_off(members.len() - 50);
+    let offering = match options.scenario {
+        Scenario::Tangles => 1,
+        Scenario::Shares => (f64::from(options.nodes) * FALSE_SHARE) as usize,
+        _ => 0,
+    };
+    let offerers = members.split_off(members.len() - offering);
     venue.set_publishers(members.iter().map(|&id| (id, shares[id.index()])));
 
     let mut shuffled: Vec<_> = (0..clerks).collect();
@@ -239,6 +251,13 @@ pub fn run(options: &Options) -> Figures {
         if elapsed == settled && options.scenario == Scenario::Forks {
             let count = (members.len() as f64 * FALSE_SHARE) as usize;
             venue.fork(&Vec::from_iter(members.choose_multiple(&mut rng, count).copied()));
+        }
+        for &id in &offerers {
+            if options.scenario == Scenario::Tangles && elapsed >= settled && elapsed % 500 == 0 {
+                venue.offer_tangle(id);
+            } else if elapsed == settled {
+                venue.offer_to_few(id, (DESK_BATCHES / usize::from(options.nodes)).min(32));
+            }
         }
         if elapsed == ms / 30 * 10 {
             down = match options.scenario {
@@ -323,8 +342,11 @@ pub fn run(options: &Options) -> Figures {
     venue.run(4000);
 
     let honest = || venue.record.batches.values().filter(|it| !backdaters.contains(&it.publisher));
-    let (member_bytes, member_cpu) =
-        if venue.forkers.is_empty() { follow(&venue, shuffled[clerks - 1]) } else { Default::default() };
+    let (member_bytes, member_cpu) = if venue.record.forged.is_empty() {
+        follow(&venue, shuffled[clerks - 1])
+    } else {
+        Default::default()
+    };
     let figures = Figures {
         skipped_holds: None,
         finality: finality(&venue, &members[..SAMPLED], &backdaters, clerks, &mut rng),

@@ -8,6 +8,7 @@ use evencast_clerk::Input;
 use evencast_proto::batch::{Batch, Draft, Header, Place};
 use evencast_types::{NodeId, OrderId, Sequence};
 use rand::Rng;
+use rand::seq::{IndexedRandom, SliceRandom};
 
 use crate::Venue;
 use crate::host::{BEGINNING, Event};
@@ -62,6 +63,41 @@ impl Venue {
                 .iter()
                 .for_each(|it| self.post(at, when, Event::Input(Input::Offer { batch: it.clone() })));
         }
+    }
+
+    /// A member that publishes nothing else offers some clerks a tangle that bars nobody: rival openings, which are dated
+    /// now or ahead, each with a chain of up to 300 batches.
+    pub fn offer_tangle(&mut self, cheat: NodeId) {
+        let (clerks, head) = (self.hosts.len(), self.head_of(cheat));
+        let mut hosts = Vec::from_iter(0..clerks);
+        hosts.shuffle(self.rng());
+        let holders = self.rng().random_range(clerks / 3..=clerks * 2 / 3);
+        for hosts in [&hosts[..holders], &hosts[holders..]] {
+            let (ahead, length) =
+                (*[0, 4900].choose(self.rng()).expect("two"), self.rng().random_range(1..=300));
+            // No two branches share a number.
+            let first = (self.record.forged.len() as u64 + 1) << 20;
+            let mut branch = vec![self.forge(cheat, head, first - head.end.0, 0, self.now + ahead)];
+            for _ in 0..length {
+                branch.push(self.forge(cheat, branch[branch.len() - 1].receipt().place(), 0, 1, self.now));
+            }
+            self.offer(&branch, hosts.iter().copied());
+        }
+    }
+
+    /// A member that publishes nothing else offers two fifths of the clerks so many batches of 32 KB.
+    pub fn offer_to_few(&mut self, cheat: NodeId, batches: usize) {
+        let mut chain = vec![self.forge(cheat, self.head_of(cheat), 1 << 20, 0, self.now)];
+        for _ in 0..batches {
+            chain.push(self.forge(cheat, chain[chain.len() - 1].receipt().place(), 0, 160, self.now));
+        }
+        let clerks = self.hosts.len();
+        let hosts = rand::seq::index::sample(self.rng(), clerks, (clerks * 2).div_ceil(5));
+        self.offer(&chain, hosts);
+    }
+
+    fn head_of(&self, publisher: NodeId) -> Place {
+        self.hosts[0].ledger.cut().head(publisher).unwrap_or_default()
     }
 
     /// The member has just signed a batch that `lands` then. Returns the hosts that will not take it.

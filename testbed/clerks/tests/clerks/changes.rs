@@ -37,6 +37,24 @@ fn new_clerks_take_over_only_once_a_quorum_of_them_has_caught_up() {
     assert_live(&mut venue, 2500);
 }
 
+/// 188.1.
+#[test]
+fn nor_do_they_while_their_disks_fail() {
+    let mut venue = running(33, 4, 8);
+    let set_failing = |venue: &Venue, is_so| [4, 5].map(|at| venue.hosts[at].disk.set_failing(is_so));
+    set_failing(&venue, true);
+    venue.run(1000);
+    venue.signers.set_clerks(4..8);
+    venue.sign_roster();
+    venue.run(4000);
+    assert_live(&mut venue, 1000);
+    assert_eq!(committee(&venue, 0), 0);
+    set_failing(&venue, false);
+    venue.run(4000);
+    assert_eq!(committee(&venue, 0), 1);
+    assert_live(&mut venue, 2500);
+}
+
 #[test]
 fn a_venue_of_one_grows_a_clerk_at_a_time_and_shrinks_again() {
     let mut venue = running(32, 1, 5);
