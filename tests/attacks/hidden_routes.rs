@@ -60,15 +60,29 @@ fn a_site_that_has_moved_beside_a_few_senders_reads_no_order_early() {
     assert!(opening.early_side_most_us <= 300, "{opening}");
 }
 
-/// The new hop's first reply, or the last of a trace, may be one that its router has held back.
-#[test]
-fn held_replies_earn_a_site_that_is_adrift_nothing() {
-    let attack = listed("hide-shortening:form=shorter-for-a-few", 13202);
+fn early_side_with_held_replies_us(seed: u64) -> u64 {
+    let attack = listed("hide-shortening:form=shorter-for-a-few", seed);
     let mut simulation = cold_start(&RunOptions { nodes: 80, profile: ProfileName::Noisy, ..attack });
     simulation.watch_opening();
     simulation.warm_up_within(70..=70, |_, _| ());
-    let opening = simulation.opening().unwrap();
-    assert!((1..=500).contains(&opening.early_side_most_us), "{opening}");
+    simulation.opening().unwrap().early_side_most_us as u64
+}
+
+/// The new hop's first reply, or the last of a trace, may be one that its router has held back.
+#[test]
+fn held_replies_earn_a_site_that_is_adrift_nothing() {
+    let early_us = early_side_with_held_replies_us(13202);
+    assert!((1..=500).contains(&early_us), "{early_us} us");
+}
+
+/// About every other seed shows it, and any change to the probes changes which.
+#[test]
+#[should_panic(expected = "open bug 182.1")]
+fn held_replies_earn_a_site_that_is_adrift_nothing_on_any_seed() {
+    for seed in 13203..=13212 {
+        let early_us = early_side_with_held_replies_us(seed);
+        assert!(early_us <= 500, "open bug 182.1: {early_us} us on seed {seed}");
+    }
 }
 
 /// A router in the middle of a route may answer by a longer way back than the site behind it. On the first two seeds
@@ -83,12 +97,25 @@ fn a_router_that_answers_by_a_longer_way_back_earns_a_moved_site_nothing() {
     }
 }
 
+fn gain_by_false_watchers_us(seed: u64) -> f64 {
+    let listed = listed("hide-shortening+false-watch", seed);
+    let options = RunOptions { profile: ProfileName::Routed, nodes: 60, seconds: 20.0, ..listed };
+    duel(&options, EstimatorKind::Anchor).once_seen.pair_us
+}
+
 #[test]
 fn false_watchers_hide_no_shorter_route_on_a_routed_network() {
-    let listed = listed("hide-shortening+false-watch", 71100);
-    let options = RunOptions { profile: ProfileName::Routed, nodes: 60, seconds: 20.0, ..listed };
-    let gain_us = duel(&options, EstimatorKind::Anchor).once_seen.pair_us;
+    let gain_us = gain_by_false_watchers_us(71100);
     assert!(gain_us <= 250.0, "{gain_us} us");
+}
+
+#[test]
+#[should_panic(expected = "open bug 182.2")]
+fn false_watchers_hide_no_shorter_route_on_any_routed_network() {
+    for seed in 71101..=71108 {
+        let gain_us = gain_by_false_watchers_us(seed);
+        assert!(gain_us <= 250.0, "open bug 182.2: {gain_us} us on seed {seed}");
+    }
 }
 
 /// The last second of a minute in which some credit was false, if the sites move in the first.

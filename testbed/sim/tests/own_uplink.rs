@@ -34,6 +34,8 @@ struct Sender {
     /// Or else whoever fills the link is no member.
     has_neighbour: bool,
     seed: u64,
+    /// The pulses begin this much later, and so meet other checks.
+    phase_ms: u64,
 }
 
 #[derive(Debug)]
@@ -78,13 +80,13 @@ fn step(simulation: &mut Simulation<StandIn>, sender: Sender) -> Option<Result<u
 
 /// The orders that land in the `seconds` after the pulses begin.
 fn trade(sender: Sender, pulses: Pulses, seconds: u64) -> Vec<Order> {
-    const CALM_MS: u64 = 5000;
+    let calm_ms = 5000 + sender.phase_ms;
     let mut simulation = started(sender);
     let router = simulation.network().host(PUBLISHER.into()).router;
     let (mut claims, mut reads_us) = (Vec::new(), BTreeMap::<u64, BTreeMap<NodeId, i64>>::new());
     let (mut read, mut depth) = (vec![0; simulation.nodes().count()], 0);
-    for ms in 0..CALM_MS + seconds * 1000 {
-        let up_ns = (ms.checked_sub(CALM_MS).map_or(0, pulses) * MS) as u32;
+    for ms in 0..calm_ms + seconds * 1000 {
+        let up_ns = (ms.checked_sub(calm_ms).map_or(0, pulses) * MS) as u32;
         if std::mem::replace(&mut depth, up_ns) != up_ns {
             simulation.apply(&Action::Network(Change::Queue { router, up_ns, down_ns: 0 }));
         }
@@ -107,7 +109,7 @@ fn trade(sender: Sender, pulses: Pulses, seconds: u64) -> Vec<Order> {
         sorted.sort_unstable();
         let median_us = sorted[sorted.len() / 2];
         Some(Order {
-            at_ms: (median_us as u64 / 1000).checked_sub(CALM_MS)?,
+            at_ms: (median_us as u64 / 1000).checked_sub(calm_ms)?,
             is_called_fair: *claims.get(median_us as usize / 1000)? == Claim::Fair,
             early_us: sorted[sorted.len() * 9 / 10] - sorted[0],
             neighbour_us: median_us - reads_us[&NEIGHBOUR],
@@ -117,7 +119,20 @@ fn trade(sender: Sender, pulses: Pulses, seconds: u64) -> Vec<Order> {
 }
 
 fn senders(is_busy: bool) -> [Sender; 2] {
-    [Vouch::All, Vouch::None].map(|vouch| Sender { vouch, is_busy, has_neighbour: true, seed: 2 })
+    [Vouch::All, Vouch::None].map(|vouch| Sender {
+        vouch,
+        is_busy,
+        has_neighbour: true,
+        seed: 2,
+        phase_ms: 0,
+    })
+}
+
+/// The busy ones on other seeds, each with a phase of its own.
+fn other_senders(seeds: impl IntoIterator<Item = u64>) -> impl Iterator<Item = Sender> {
+    seeds
+        .into_iter()
+        .flat_map(|seed| senders(true).map(|it| Sender { seed, phase_ms: seed * 37 % 200, ..it }))
 }
 
 fn assert_is_told_within(sender: Sender, pulses: Pulses, seconds: u64) {
@@ -141,6 +156,27 @@ fn a_busy_publisher_does_not_say_fair_after_two_seconds_of_pulses_of_any_shape()
     }
 }
 
+fn assert_second_pulse_is_not_called_fair(seeds: impl IntoIterator<Item = u64>) {
+    let false_claim = |sender| {
+        let mut orders = trade(sender, RARE, 7).into_iter();
+        Some((sender, orders.find(|it| it.at_ms > 2000 && it.early_us > EARLY_US && it.is_called_fair)?))
+    };
+    let claims: Vec<_> = other_senders(seeds).filter_map(false_claim).collect();
+    assert!(claims.is_empty(), "{claims:#?}");
+}
+
+/// On these seeds, the first pulse makes too few onsets for a margin at one sender or the other.
+#[test]
+fn one_pulse_ends_fair() {
+    assert_second_pulse_is_not_called_fair([21_001, 21_004, 21_020, 21_021, 21_022, 21_025]);
+}
+
+#[test]
+#[ignore = "it takes ten minutes"]
+fn one_pulse_ends_fair_on_a_hundred_seeds() {
+    assert_second_pulse_is_not_called_fair(21_001..=21_100);
+}
+
 #[test]
 fn a_quiet_publisher_sees_them_too() {
     for sender in senders(false) {
@@ -158,13 +194,29 @@ fn so_does_one_that_shares_its_uplink_with_no_member() {
     }
 }
 
+fn gains_by_bursts(sender: Sender) -> Vec<Order> {
+    let mut orders = trade(sender, BURSTS, 20);
+    assert!(orders.len() > 400, "{sender:?}");
+    orders.retain(|it| it.at_ms > 5000 && it.neighbour_us > EARLY_US);
+    orders
+}
+
 #[test]
 fn bursts_that_have_been_seen_gain_the_neighbour_nothing() {
     for sender in senders(true) {
-        let orders = trade(sender, BURSTS, 20);
-        let gains: Vec<_> =
-            orders.iter().filter(|it| it.at_ms > 5000 && it.neighbour_us > EARLY_US).collect();
-        assert!(orders.len() > 400 && gains.is_empty(), "{sender:?}: {gains:?}");
+        let gains = gains_by_bursts(sender);
+        assert!(gains.is_empty(), "{sender:?}: {gains:?}");
+    }
+}
+
+/// About one sender in ten shows it.
+#[test]
+#[should_panic(expected = "open bug 163.4")]
+fn bursts_that_have_been_seen_gain_the_neighbour_nothing_on_any_seed() {
+    for sender in other_senders(21_020..=21_050) {
+        let gains = gains_by_bursts(sender);
+        assert!(gains.iter().all(|it| !it.is_called_fair), "{sender:?}: {gains:?}");
+        assert!(gains.is_empty(), "open bug 163.4: {sender:?}: {gains:?}");
     }
 }
 

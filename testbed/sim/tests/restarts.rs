@@ -149,6 +149,18 @@ fn half_a_second_after_a_queue_that_outlasted_the_start_no_peer_is_early() {
     assert!(trades.iter().all(|it| it[0] <= EARLY_LIMIT_US && it[1] <= SPREAD_LIMIT_US), "{trades:?}");
 }
 
+/// About one phase in four shows it.
+#[test]
+#[should_panic(expected = "open bug 163.4")]
+fn half_a_second_after_such_a_queue_no_peer_is_early_whenever_it_ends() {
+    for ms in (3710..6500).step_by(130) {
+        let mut simulation = after_a_queue_of(ms * 1_000_000);
+        simulation.run_until(simulation.now_ns() + SECOND_NS / 2);
+        let early_us = trade(&mut simulation, 3).earliest_us;
+        assert!(early_us <= EARLY_LIMIT_US, "open bug 163.4: {early_us} us early after {ms} ms");
+    }
+}
+
 #[test]
 fn slow_first_replies_make_no_copy_early() {
     let earliest_us = earliest_us_after_a_queue_of(SECOND_NS / 2);

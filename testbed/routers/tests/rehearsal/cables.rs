@@ -39,6 +39,9 @@ fn a_flooded_gateway_that_answers_by_the_slower_cable_does_not_end_the_search_fo
 #[test]
 fn a_flooded_gateway_behind_a_hop_that_is_short_of_errors_gains_nothing_by_a_slower_cable() {
     assert_eq!(gains(22096), [""; 0]);
+    let mut gains = dice::misses_by_lucks(22096, 20, Mode::Unequal, None, (1..=4).collect());
+    gains.retain(|it| it.contains(": gain"));
+    assert_eq!(gains, [""; 0]);
 }
 
 /// The hop before it is flooded in the first, and short of errors in the second.

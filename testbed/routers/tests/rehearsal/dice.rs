@@ -123,15 +123,30 @@ fn an_unlisted_member_just_behind_a_long_link_is_on_time() {
     assert!(steep.is_empty(), "open bug 5.14: {steep:#?}");
 }
 
+fn misses_among_hiccups(seed: u64, members: usize, luck: u16) -> Vec<String> {
+    let world = Recipe { has_equal_ecmp: false, ..drawn(seed, members) }.draw();
+    let fortune = Fortune { luck, hiccups: Hiccups::BUSY, ..Fortune::default() };
+    let take = Take { fortune, after: ORDERS, ..Take::default() };
+    let mut misses = misses_by(&take, &world, &roster(&world, Mode::Unequal), Mode::Unequal).0;
+    misses.retain(|it| !it.starts_with("load"));
+    misses
+}
+
 /// The last of these lies in one city, so that it has no way out to check.
 #[test]
 fn held_replies_and_stalls_leave_listed_venues_fair() {
-    for (seed, members) in [(20001, 8), (20002, 8), (20006, 20), (20058, 8)] {
-        let world = Recipe { has_equal_ecmp: false, ..drawn(seed, members) }.draw();
-        let fortune = Fortune { hiccups: Hiccups::BUSY, ..Fortune::default() };
-        let take = Take { fortune, after: ORDERS, ..Take::default() };
-        let mut misses = misses_by(&take, &world, &roster(&world, Mode::Unequal), Mode::Unequal).0;
-        misses.retain(|it| !it.starts_with("load"));
-        assert_eq!(misses, [""; 0], "seed {seed}");
+    for (seed, members, lucks) in [(20001, 8, 8), (20002, 8, 1), (20006, 20, 4), (20058, 8, 8)] {
+        for luck in 0..lucks {
+            assert_eq!(misses_among_hiccups(seed, members, luck), [""; 0], "seed {seed}, luck {luck}");
+        }
+    }
+}
+
+/// About one luck in four shows it.
+#[test]
+#[should_panic(expected = "open bug 182.3")]
+fn held_replies_make_no_slower_cable_pass_for_a_queue() {
+    for luck in 1..30 {
+        assert_eq!(misses_among_hiccups(20002, 8, luck), [""; 0], "open bug 182.3: luck {luck}");
     }
 }
