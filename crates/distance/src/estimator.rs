@@ -171,6 +171,12 @@ pub trait Estimator: Send {
         false
     }
 
+    /// How much of the delay that the roster vouches for is not credited to `peer`, since routers have stayed silent.
+    /// Nothing that the peer says or answers bears on it.
+    fn forfeited(&self, _peer: NodeId) -> Duration {
+        Duration::ZERO
+    }
+
     /// Whether it is checking a fact of the roster that another member, or its own probes, have put in doubt.
     fn is_checking(&self) -> bool {
         false

@@ -336,6 +336,10 @@ impl Estimator for Distances {
         self.in_charge_of(peer).is_some_and(|it| it.is_stale(peer))
     }
 
+    fn forfeited(&self, peer: NodeId) -> Duration {
+        self.listed.forfeited(peer)
+    }
+
     fn is_checking(&self) -> bool {
         self.listed.is_checking()
     }

@@ -22,6 +22,9 @@ use crate::probe::{Heard, Query};
 use crate::{Micros, Ttl};
 
 pub const DROPS: &str = "its uplink, which it shares with other members, is dropping packets";
+pub const BURST: &str = "a check has met a burst in its uplink, which it shares with other members";
+pub const UNCHECKED: &str = "no router near its uplink has ever answered, so a neighbour's queue there would pass for \
+    distance, and its site needs an anchor that answers echoes";
 /// The most round trip that is put down to this host's own access link. A neighbour can slow the gateway's echo.
 pub(super) const MOST_ACCESS: Micros = Micros(700);
 /// Vouched lengths are rounded down.
@@ -265,6 +268,10 @@ impl Uplink {
         self.queue.drops(now)
     }
 
+    pub fn is_in_doubt(&self, now: Instant) -> bool {
+        self.queue.is_in_doubt(now)
+    }
+
     pub fn overflows(&self, now: Instant) -> bool {
         self.queue.overflows(now)
     }
@@ -435,6 +442,12 @@ impl Uplink {
         self.stood_in_for = Some((self.vouched.take(), self.least));
         (self.router, self.least, self.is_anchor, self.is_settled) = (Some(router), Some(least), true, true);
         (self.by_expiry, self.pinged, self.misses, self.lone_misses) = (false, None, 0, 0);
+    }
+
+    /// No router whose distance the roster vouches for has ever answered a check, so a queue may have stood all along.
+    pub fn has_never_been_checked(&self) -> bool {
+        let least = self.stood_in_for.map_or(self.least, |it| it.1);
+        least.is_none() && self.dead_anchor.is_none()
     }
 
     pub fn has_a_stand_in(&self) -> bool {

@@ -93,15 +93,16 @@ impl Grounds<'_> {
     pub fn reasons(&self) -> impl Iterator<Item = Reason> + use<> {
         let &Self { host, estimates, shortfall, peers, unreached, spread, uses_posts, .. } = self;
         let doubt = estimates.filter(|it| it.0 != Readiness::Fair);
-        let (late, withholds) =
-            shortfall.filter(|_| doubt.is_none()).map_or((0, false), |it| (it.late, it.withholds));
+        let shortfall = shortfall.filter(|_| doubt.is_none());
+        let (late, withholds) = shortfall.map_or((0, false), |it| (it.late, it.withholds));
+        let are_many_late = is_too_wide(late, peers) || shortfall.is_some_and(|it| it.forfeits);
         let reasons = [
             doubt.map(|(_, why)| Reason::Estimates(why.unwrap_or("some distances are not known"))),
             self.lenders_fall_short.then_some(Reason::Lenders),
             self.posts_fall_short.then_some(Reason::Posts),
             self.times_through_a_queue.then_some(Reason::Uplink),
             // Both count the same peers, so the wider says it all.
-            is_too_wide(late, peers).then_some(Reason::ManyLate).or(withholds.then_some(Reason::Withheld)),
+            are_many_late.then_some(Reason::ManyLate).or(withholds.then_some(Reason::Withheld)),
             (unreached > 0 && is_too_wide(late + unreached, peers)).then_some(Reason::Unreached(unreached)),
             (self.missed_by > 0).then_some(Reason::Missed(self.missed_by)),
             spread.proven_us.filter(|_| spread.is_uneven).map(|us| Reason::Spread { us, uses_posts }),

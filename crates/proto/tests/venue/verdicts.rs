@@ -24,6 +24,8 @@ struct Account {
     short_by: Duration,
     /// These have a cause.
     explained: Range<usize>,
+    /// Those that are short have lost that much to silent routers.
+    is_forfeited: bool,
 }
 
 struct Accounted(FixedDelays, Account);
@@ -49,6 +51,9 @@ impl Estimator for Accounted {
     }
     fn uplink_queue(&self) -> Duration {
         self.1.queue
+    }
+    fn forfeited(&self, peer: NodeId) -> Duration {
+        self.1.short_by * (self.1.is_forfeited && self.1.short.contains(&peer.index())).into()
     }
     fn revision(&self) -> u64 {
         0
@@ -80,10 +85,16 @@ fn short(peers: usize, short_by: Duration) -> Account {
     Account { short: 1..peers + 1, short_by, explained: 1..NODES, ..Account::default() }
 }
 
-/// Three of these members may be lying, and one more is a twentieth of the peers.
+/// Three of these members may be lying.
 #[test]
 fn a_node_is_degraded_once_more_peers_are_late_than_liars_can_account_for() {
-    assert_eq!([0, 4, 5, 20].map(|peers| is_fair(short(peers, ms(30)))), [true, true, false, false]);
+    assert_eq!([0, 3, 4, 20].map(|peers| is_fair(short(peers, ms(30)))), [true, true, false, false]);
+}
+
+#[test]
+fn a_peer_that_is_late_for_its_routers_silence_cannot_pass_for_a_liar() {
+    let is_fair = |by| is_fair(Account { is_forfeited: true, ..short(1, ms(by)) });
+    assert_eq!([4, 30].map(is_fair), [true, false]);
 }
 
 #[test]
@@ -166,7 +177,8 @@ fn peers_that_run_and_are_not_reached_are_late_and_those_that_are_off_are_not() 
         (5, Reach::Silent, false, Claim::Degraded),
         (5, Reach::Silent, true, Claim::Fair),
         (5, Reach::Narrow, true, Claim::Degraded),
-        (4, Reach::Silent, false, Claim::Fair),
+        (4, Reach::Silent, false, Claim::Degraded),
+        (3, Reach::Silent, false, Claim::Fair),
     ] {
         let reach =
             |node, peer| if (node == 0 || for_all) && peer >= NODES - peers { reach } else { Reach::Whole };

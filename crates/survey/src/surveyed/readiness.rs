@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use evencast_distance::Readiness;
 use evencast_distance::liars::liars_among;
-use evencast_distance::listed::uplink::DROPS;
+use evencast_distance::listed::uplink::{BURST, DROPS};
 use evencast_types::Instant;
 
 use super::Surveyed;
@@ -91,6 +91,7 @@ impl Surveyed {
                 "its uplink has grown or holds a queue; if it has grown, restart the node",
             ),
             (self.tracker.uplink.drops(now), DROPS),
+            (self.budget.lent == 0.0 && self.tracker.uplink.is_in_doubt(now), BURST),
             (unsettled_until.is_some(), "routes have just changed"),
             (
                 !self.budget.fair || self.panels.as_ref().is_some_and(Panels::are_hunting),

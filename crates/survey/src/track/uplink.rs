@@ -203,6 +203,10 @@ impl Uplink {
         self.checks.drops(now)
     }
 
+    pub fn is_in_doubt(&self, now: Instant) -> bool {
+        self.checks.is_in_doubt(now)
+    }
+
     pub fn overflows(&self, now: Instant) -> bool {
         self.direction.outward(now) > Micros::NOISE && self.checks.overflows(now)
     }

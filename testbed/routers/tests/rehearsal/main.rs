@@ -22,6 +22,7 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use evencast_distance::listed::uplink::UNCHECKED;
 use evencast_distance::packet::parse_reply;
 use evencast_distance::{Cause, Estimator, Output, Readiness};
 use evencast_estimator::Distances;
@@ -306,20 +307,31 @@ fn start(world: &World, network: &mut Network, roster: &Arc<Roster>, take: &Take
             (wakes[index], serial) = (at, serial + 1);
             inputs.insert((at, serial, index), Input::Wake);
         }
-        let honest =
-            || nodes.iter().zip(&world.members).filter(|it| it.1.trick.is_none()).map(|it| it.0.readiness());
-        if honest().all(|it| it != Readiness::Surveying) {
+        let honest = || nodes.iter().zip(&world.members).filter(|it| it.1.trick.is_none());
+        if honest().all(|it| it.0.readiness() != Readiness::Surveying) {
             started.get_or_insert(now - began);
         }
         if fair.is_none()
             && now >= healed
             && take.withdrawn.is_none()
-            && honest().all(|it| it == Readiness::Fair)
+            && honest().all(|(node, member)| is_as_fair_as_it_can_show(node, world, member.host))
         {
             (fair, end) = (Some(now - began), now + after);
         }
     }
     Started { nodes, ports, started, fair, readings }
+}
+
+/// A sender with a neighbour cannot show that its uplink is empty while the first router past its site is silent or
+/// flooded. That must then be its only doubt.
+fn is_as_fair_as_it_can_show(node: &Distances, world: &World, host: MachineId) -> bool {
+    let (plan, own) = (&world.plan, world.plan.seat_of(host).0.router());
+    let routers = || world.members.iter().map(|it| plan.seat_of(it.host).0.router());
+    let is_hidden = |far| {
+        let past = path(plan, own, far).into_iter().find(|step| routers().all(|it| it != step.to));
+        past.is_some_and(|step| plan[step.to].is_silent || plan.is_flooded(step.to))
+    };
+    node.readiness() == Readiness::Fair || (node.trouble() == Some(UNCHECKED) && routers().any(is_hidden))
 }
 
 /// The routers between two hosts, with what is odd about each. A `~` follows one that has a private address,

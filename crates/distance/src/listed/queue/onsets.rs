@@ -33,6 +33,12 @@ impl<T: Copy + Ord> Onsets<T> {
         self.recent(now).next().is_some()
     }
 
+    /// The worst that any has shown, unless chance explains that. A stall may.
+    pub fn suspected(&self, now: Instant) -> Option<T> {
+        let seconded = || self.recent(now).flatten();
+        seconded().max().filter(|_| seconded().count() * BEYOND_CHANCE >= self.recent(now).count())
+    }
+
     /// If neither a stall nor chance explains them, the worst that two have shown.
     pub fn proven(&self, now: Instant) -> Option<T> {
         let mut seconded: Vec<_> = self.recent(now).flatten().collect();

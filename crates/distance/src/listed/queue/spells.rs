@@ -94,6 +94,13 @@ impl Queue {
         if now < self.bursts.1 { self.bursts.0 } else { Micros::ZERO }
     }
 
+    /// Whether a burst that would part its copies has been met, and is not yet believed. That is too little to set a
+    /// neighbour back by, but `fair` needs evidence that the link is calm.
+    pub fn is_in_doubt(&self, now: Instant) -> bool {
+        let is_deep = |depth: Micros| depth > self.longest(now) + Micros::of(LATE_AFTER);
+        self.stake == Stake::Shared && self.delays.suspected(now).is_some_and(is_deep)
+    }
+
     pub fn has_losses(&self, now: Instant) -> bool {
         self.checks.iter().rev().take(2 * KEPT).any(|it| it.is_missing(now))
     }

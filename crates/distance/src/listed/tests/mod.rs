@@ -403,6 +403,19 @@ fn a_queue_from_before_the_start_is_seen_past_silent_routers() {
 }
 
 #[test]
+fn a_sender_with_a_neighbour_is_not_fair_until_its_uplink_has_once_been_checked() {
+    for seed in 0..16 {
+        let mut bench = Bench::new(Shape { has_anchors: false, has_others: true }, seed);
+        (bench.way, bench.gateway_answers, bench.flooded, bench.are_policed) = (&[], true, &[2, 3], true);
+        bench.added = |router| if router > 1 { 28_000 } else { 0 };
+        assert!(!bench.watch(120, Listed::readiness).contains(&Readiness::Fair), "on seed {seed}");
+        (bench.flooded, bench.added) = (&[], |_| 0);
+        bench.run(90);
+        assert_eq!(bench.listed.readiness(), Readiness::Fair, "on seed {seed}");
+    }
+}
+
+#[test]
 fn a_neighbour_whose_gateway_has_never_answered_is_set_back_by_a_queue() {
     for seed in 0..16 {
         let mut bench = Bench::new(Shape { has_anchors: seed % 2 == 0, has_others: true }, seed);

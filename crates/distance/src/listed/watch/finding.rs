@@ -120,6 +120,10 @@ impl Finding {
         }
     }
 
+    pub fn has_lapsed(&self) -> bool {
+        self.has_lapsed
+    }
+
     pub fn has_shortfall(&self) -> bool {
         self.shortfall().is_some()
     }
