@@ -240,7 +240,6 @@ fn a_queue_that_swings_from_the_first_hides_no_shorter_route() {
 }
 
 #[test]
-#[should_panic(expected = "open bug 83.22")]
 fn a_second_subnet_of_one_router_cannot_move_behind_a_queue() {
     let options = RunOptions { attack: None, colluders: 0.0, seconds: 1.0, ..listed("", 1) };
     let mut simulation = run(&options, Variant::Honest, |_| ()).1;
@@ -263,5 +262,5 @@ fn a_second_subnet_of_one_router_cannot_move_behind_a_queue() {
     wait(&mut simulation, 30_000);
     let mut credits = false_credits(&simulation);
     credits.retain(|it| it.contains(&format!("to {nth}:")));
-    assert_eq!(credits, [""; 0], "open bug 83.22");
+    assert_eq!(credits, [""; 0]);
 }

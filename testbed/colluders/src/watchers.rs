@@ -55,7 +55,7 @@ impl FalseWatcher {
                 notes.extend(pages.into_iter().map(|page| Note::Watched(vec![page])));
             } else if !accuses {
                 let has_friend =
-                    |id| duty.members.iter().any(|&it| is_friend(plot, it) && share_a_router(plot, it, id));
+                    |id| duty.members.iter().any(|&it| is_friend(plot, it) && share_a_place(plot, it, id));
                 page.words.retain(|&(id, word)| match word {
                     Word::Astray(_) => !is_friend(plot, id),
                     _ => !has_friend(id),
@@ -92,19 +92,23 @@ fn is_friend(plot: &Plot, id: NodeId) -> bool {
     plot.stories.contains_key(&id)
 }
 
-fn share_a_router(plot: &Plot, a: NodeId, b: NodeId) -> bool {
-    let router = |id| plot.roster.site(id).and_then(|site| site.last_router.or(site.gateway));
-    router(a) == router(b)
+fn share_a_place(plot: &Plot, a: NodeId, b: NodeId) -> bool {
+    // Each subnet of a router that has an anchor is watched on its own.
+    let place = |id| {
+        let site = plot.roster.site(id)?;
+        site.last_router.filter(|_| site.anchors.is_empty()).or(site.gateway)
+    };
+    place(a) == place(b)
 }
 
 impl Duty {
     fn sort_members(&mut self, plot: &Plot) {
         for (nth, &id) in self.members.iter().enumerate() {
-            if self.members[..nth].iter().any(|&it| share_a_router(plot, it, id)) {
+            if self.members[..nth].iter().any(|&it| share_a_place(plot, it, id)) {
                 continue;
             }
             let friend =
-                self.members[nth..].iter().find(|&&it| is_friend(plot, it) && share_a_router(plot, it, id));
+                self.members[nth..].iter().find(|&&it| is_friend(plot, it) && share_a_place(plot, it, id));
             self.sites
                 .push((id, friend.copied().filter(|it| plot.stories[it].seat().first_router.is_some())));
         }

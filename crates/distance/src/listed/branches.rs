@@ -173,7 +173,7 @@ impl Listed {
             stations.map(|(&key, it)| (key, it.flows.due(false, &mut self.rng), false)).collect();
         // A flooded station answers no datagram, and no flow to an address on one cable takes another.
         if self.has_branches() {
-            let gateways = self.places.iter().filter(|it| it.1.facts.has_gateway);
+            let gateways = self.places.iter().filter(|it| self.has_flows_of_its_own(it.1));
             turns.extend(gateways.map(|(&key, place)| (key, place.flows.due(true, &mut self.rng), true)));
         }
         let mut seekers: Vec<_> = self
@@ -203,6 +203,11 @@ impl Listed {
                 self.prober.send_after(self.now, wait, query, PATIENCE, task);
             }
         }
+    }
+
+    /// A router's subnets would take each other's errors, and the first one's flows cap them all.
+    fn has_flows_of_its_own(&self, place: &Place) -> bool {
+        place.facts.has_gateway && self.first_subnet(place).is_none()
     }
 
     pub(super) fn handle_station_flow(&mut self, key: Key, query: Query, heard: Option<Heard>) {
@@ -254,7 +259,7 @@ impl Listed {
         if !self.pace.is_tiny() {
             return false;
         }
-        let gateways = self.places.values().filter(|it| it.facts.has_gateway).map(|it| &it.flows);
+        let gateways = self.places.values().filter(|it| self.has_flows_of_its_own(it)).map(|it| &it.flows);
         let stations = self.stations.values().filter(|it| it.gauge.is_some() || !it.places.is_empty());
         let mut flows = stations.map(|it| &it.flows).chain(gateways);
         let is_open = self.has_branches() && (flows.any(|it| it.are_wanted()) || self.has_open_races());

@@ -1,4 +1,4 @@
-//! The roster's sites, grouped by their last router, and the routers that are timed for them.
+//! The roster's sites, grouped into places, and the routers that are timed for them.
 
 use std::net::Ipv4Addr;
 
@@ -27,7 +27,7 @@ const ERRORS_TO_RISE: u8 = 10;
 /// A place goes by the address of its gateway, and a station by that of its router.
 pub(super) type Key = Ipv4Addr;
 
-/// What the roster says of the members behind one last router.
+/// What the roster says of the members of one place.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct Facts {
     /// False where the roster names no gateway. The place is then one member, whose own answer is its cap.
@@ -48,7 +48,7 @@ pub(super) struct Facts {
 
 impl Facts {
     /// Signers measure a slowness afresh for each subnet, so those of one router differ by noise.
-    fn are_like(&self, other: &Self) -> bool {
+    pub fn are_like(&self, other: &Self) -> bool {
         (self.slow_hop - other.slow_hop).abs() <= Micros::NOISE
             && *self == Self { slow_hop: self.slow_hop, ..other.clone() }
     }
@@ -93,6 +93,9 @@ impl<const N: u8> Least<N> {
 pub(super) struct Place {
     pub facts: Facts,
     pub members: SmallVec<[NodeId; 8]>,
+    /// The first place of its router if that is another, or else how many others the router has.
+    pub first_subnet: Option<Key>,
+    pub other_subnets: u8,
     /// Which of its anchors is timed. Past the last, each sender traces to the gateway.
     pub anchor: u8,
     pub station: Option<Key>,
@@ -339,6 +342,8 @@ impl Listed {
             let (facts, own) = (self.facts_of(site), site.gateway.unwrap_or(address));
             let router = site.last_router.filter(|_| facts.has_gateway);
             let shared = router.map(|router| *by_router.entry(router).or_insert(own));
+            // With no anchor, a place for each subnet would cost every sender a trace for each. Audits compare those.
+            let shared = shared.filter(|_| facts.anchors.is_empty());
             let key =
                 shared.filter(|key| groups.get(key).is_some_and(|it| it.0.are_like(&facts))).unwrap_or(own);
             let slow_hop = facts.slow_hop;
@@ -362,6 +367,7 @@ impl Listed {
             }
         }
         self.link_places(&by_router);
+        self.link_subnets(&by_router);
         let traced = self.places.values().filter(|place| place.facts.anchors.is_empty()).count();
         self.pace.traced_share = traced as f64 / self.places.len().max(1) as f64;
         self.recount();
@@ -384,6 +390,8 @@ impl Listed {
         let place = Place {
             facts,
             members,
+            first_subnet: None,
+            other_subnets: 0,
             anchor: Place::CLOSED,
             station: None,
             upper: None,

@@ -126,7 +126,9 @@ impl Listed {
         if self.pace.is_small() && self.pace.is_busy() && self.has_started && self.me.is_some() {
             let is_wanted = |key: &Key| self.places[key].facts.has_gateway && self.places[key].by_echo;
             for key in self.stations[&station].places.iter().copied().filter(is_wanted).collect::<Vec<_>>() {
-                self.send(Query::echo(key), Task::Glance(key));
+                if !self.spares_its_router(key) {
+                    self.send(Query::echo(key), Task::Glance(key));
+                }
             }
         }
     }
@@ -511,7 +513,10 @@ impl Listed {
     }
 
     pub(super) fn take_gateway_turn(&mut self, key: Key, is_hastened: bool) {
-        let Some(place) = self.places.get_mut(&key) else { return };
+        if !self.places.contains_key(&key) || (!is_hastened && self.spares_its_router(key)) {
+            return;
+        }
+        let place = self.place(key);
         place.is_hastened &= !is_hastened;
         place.turns = place.turns.wrapping_add(1);
         let (is_mute, is_asked) = (place.misses > 1, place.misses < DEAF_AFTER || place.turns % 4 == 0);
@@ -538,7 +543,10 @@ impl Listed {
             // A member's closed port would tell nothing that its echo does not.
             let is_telling = query.echo == place.by_echo && (place.depth.is_none() || place.misses > 1);
             place.by_echo ^= place.facts.has_gateway && is_telling;
-            return self.review_place(key);
+            return match place.station.filter(|_| place.other_subnets > 0) {
+                Some(station) => self.review_places(station),
+                None => self.review_place(key),
+            };
         };
         let is_news = |known: Option<Micros>| known.is_some_and(|known| heard.rtt + NEWS < known);
         let has_fallen = is_news(place.gateway.get());

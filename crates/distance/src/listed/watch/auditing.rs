@@ -106,6 +106,8 @@ pub(super) struct Ward {
     heeded: Seats,
     climb: Option<Ttl>,
     is_suspect: bool,
+    /// Its next audit at the hop before is of its gateway, against the one that is watched for the site.
+    is_gateways_turn: bool,
     /// It has answered later than its gateway or not at all, or its router has answered promptly through a flood.
     is_odd: bool,
     /// Its last answer came from much farther away than its gateway's.
@@ -198,6 +200,7 @@ impl Listed {
                 heeded: 0,
                 climb,
                 is_suspect: false,
+                is_gateways_turn: false,
                 is_odd: false,
                 is_far: false,
                 presses_at: Instant::ZERO,
@@ -313,8 +316,16 @@ impl Listed {
 
     fn begin_audit(&mut self, level: Level, id: NodeId) -> Option<Audit> {
         let ((nth, site), ward) = self.find_ward(id)?;
-        let (site, note) = (&self.watch.duties[nth].sites[site], self.roster.site(id)?);
-        let (ward, last, gateway) = (&site.wards[ward], site.look.last()?, note.gateway?);
+        let (duty, site) = (&self.watch.duties[nth], &self.watch.duties[nth].sites[site]);
+        let (ward, last) = (&site.wards[ward], site.look.last()?);
+        let (mut note, mut target) = (self.roster.site(id)?, self.roster.member(id)?.address);
+        let is_of_gateway = level == Level::Before && ward.is_gateways_turn;
+        if is_of_gateway {
+            target.set_ip(note.gateway?);
+            let mut notes = site.wards.iter().filter_map(|it| self.roster.site(it.id));
+            note = notes.find(|it| it.gateway == Some(site.key))?;
+        }
+        let gateway = note.gateway?;
         let stride = self.stride(last);
         let (first, is_due) = (self.first_compared(last), ward.due[level as usize] <= self.now);
         let depth = match (level, ward.astray) {
@@ -345,18 +356,26 @@ impl Listed {
             controls.insert(0, gateway);
         }
         let listed = note.last_router.filter(|_| level == Level::Last);
-        let known = ward.known.get(level as usize).copied().flatten().filter(|_| !self.is_half_found(ward));
+        let known = ward
+            .known
+            .get(level as usize)
+            .copied()
+            .flatten()
+            .filter(|_| !self.is_half_found(ward) && !is_of_gateway);
         let known = known.into_iter().chain(listed).collect();
         let parting = if level == Level::Last { Parting::AtLastRouter } else { Parting::Above };
-        let member = self.roster.member(id).filter(|_| !controls.is_empty())?.address;
-        let mut audit = Audit::new(member, (depth, parting), controls, known);
-        let tally = &self.watch.lots[&self.watch.duties[nth].lot].tally;
+        if controls.is_empty() {
+            return None;
+        }
+        let mut audit = Audit::new(target, (depth, parting), controls, known);
+        let tally = &self.watch.lots[&duty.lot].tally;
         let is_accused_by_many =
             4 * tally.accusers(id, Parting::AtLastRouter).count_ones() as usize > tally.watchers.len();
         // Short of a gateway that answers nothing, the silent router may be one that many sites share.
         audit.may_press = site.look.has_reached_gateway()
             && level != Level::Upper
             && (ward.is_suspect
+                || (is_of_gateway && duty.desk.lane.is_flooded(self.now) && self.now >= ward.presses_at)
                 || (level == Level::Last && is_accused_by_many)
                 || (level == Level::Last && self.now >= site.desk.presses_at.max(ward.presses_at)));
         if site.hushed.get(level as usize).is_some_and(|it| it.0 == depth && self.now < it.1) {
@@ -437,6 +456,7 @@ impl Listed {
         let is_contested =
             !self.pace.is_tiny() && self.suspicion(duty, &duty.sites[site].wards[ward]).2 >= CONTESTED;
         let is_open = self.peers[id.index()].told_astray.is_none();
+        let has_own_gateway = self.roster.site(id).is_some_and(|it| it.gateway != Some(duty.sites[site].key));
         let duty = &mut self.watch.duties[nth];
         if level == Level::Last && matches!(end, Some((_, Ruling::Unknown, true))) {
             // The router would be as silent for its other members, so their audits do not press on.
@@ -467,7 +487,14 @@ impl Listed {
             _ if level == Level::Before && (is_half_found || (is_contested && is_open)) => now + gap / 4,
             _ => now + gap * if level == Level::Last { 1 } else { rarity },
         };
-        ward.is_suspect &= level != Level::Before;
+        // A provider can route each of a router's subnets away on its own, and the member's route then parts from no control.
+        if level == Level::Before && ward.astray.is_none_or(|it| it.parting < Parting::Above) {
+            ward.is_gateways_turn = !ward.is_gateways_turn && has_own_gateway && !is_half_found;
+            if ward.is_gateways_turn {
+                ward.due[level as usize] = now;
+            }
+        }
+        ward.is_suspect &= level != Level::Before || ward.is_gateways_turn;
         if level == Level::Upper {
             self.watch.upper.was_misled = was_due && ward.astray.is_none();
         }

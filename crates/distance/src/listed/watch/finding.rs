@@ -170,21 +170,15 @@ impl Place {
 }
 
 impl Listed {
-    /// Whether the place is so near that its credit does not rest on the route's passing its anchor.
-    pub(super) fn is_exempt(&self, place: &Place) -> bool {
-        place.facts.in_line.is_some() || self.turns_early(place).is_some()
-    }
-
     /// How much of the round trip that the place's anchor would earn it has not been seen.
     pub(in crate::listed) fn shortfall_from_anchor(&self, place: &Place) -> Micros {
-        let nearer = place.finding.nearer().filter(|_| place.anchor().is_some() && !self.is_exempt(place));
+        let nearer = place.finding.nearer().filter(|_| place.anchor().is_some());
         nearer.unwrap_or_default().max(Micros::ZERO)
     }
 
     /// Takes off what the watchers have not seen of the route.
     pub(in crate::listed) fn heed_finding(&self, place: &Place, evidence: Evidence) -> Evidence {
-        let is_clear = !place.finding.has_faults() && place.finding.nearer().is_none();
-        if is_clear || self.is_exempt(place) {
+        if !place.finding.has_faults() && place.finding.nearer().is_none() {
             return evidence;
         }
         let is_hop_timed = place.finding.hop().is_some_and(|hop| self.stations[&hop].gauge.is_some());
@@ -197,23 +191,27 @@ impl Listed {
         if place.cap().is_none() && place.misses <= MOST_LOST && !is_hop_timed && !place.finding.has_lapsed {
             return Evidence { cap: Some(Micros::ZERO), ..evidence };
         }
-        let router = self.found_distance(place).map_or(evidence.router, |it| it.min(evidence.router));
-        Evidence { router, cap, ..evidence }
+        let found = self.found_distance(place, evidence).map(|it| it - evidence.length);
+        Evidence { router: found.map_or(evidence.router, |it| it.min(evidence.router)), cap, ..evidence }
     }
 
-    /// What a shortfall leaves of the round trip to the place's anchor.
-    fn found_distance(&self, place: &Place) -> Option<Micros> {
+    /// What a shortfall leaves of the round trip to the place.
+    fn found_distance(&self, place: &Place, evidence: Evidence) -> Option<Micros> {
         let timed = |key: Key| self.stations[&key].round_trip(&self.census);
-        let by_hop =
-            place.finding.hop().and_then(timed).map(|hop| hop + place.facts.last_link - place.length());
+        let (last_link, is_local) = (place.facts.last_link, self.local_length(place).is_some());
+        // Wherever a site nearby has gone, its copies cross this host's access link, and its own last link.
+        let least = if is_local { evidence.router + last_link } else { last_link };
+        let by_hop = place.finding.hop().and_then(timed).map(|hop| hop + last_link);
         if place.finding.is_adrift() {
             // One reply may have been held.
             let is_sure = |hop: Key| self.stations[&hop].gauge.is_some_and(|it| it.is_borne_out());
             let by_hop = by_hop.filter(|_| place.finding.hop().is_some_and(is_sure));
-            return by_hop.or(Some(place.facts.last_link - place.length()));
+            return by_hop.or(Some(least));
         }
-        let by_figure =
-            || Some(timed(place.anchor()?.address)? - place.facts.slow_hop - place.finding.nearer()?);
+        let by_figure = || match place.finding.nearer()? {
+            nearer if is_local => Some((evidence.router + evidence.length - nearer).max(least)),
+            nearer => Some(timed(place.anchor()?.address)? - place.facts.slow_hop + evidence.length - nearer),
+        };
         // The hop has had few samples, so where the two agree the lower is the better.
         let by_figure = by_figure().filter(|&figure| by_hop.is_none_or(|hop| hop < figure + Micros::NOISE));
         by_hop.into_iter().chain(by_figure).min()
@@ -336,7 +334,7 @@ impl Listed {
         let is_nearer = |station: &Key| {
             self.stations[station].floor().zip(place.cap()).is_some_and(|it| it.1 < it.0 + place.length())
         };
-        match place.station.filter(is_nearer) {
+        match place.station.filter(|it| place.other_subnets > 0 || is_nearer(it)) {
             Some(station) => self.review_places(station),
             None => self.review_place(key),
         }
@@ -434,6 +432,9 @@ impl Listed {
         if std::mem::replace(&mut place.finding.has_lapsed, has_lapsed) != has_lapsed {
             let (members, count) = (place.members.len(), self.watch.lapsed);
             self.watch.lapsed = if has_lapsed { count + members } else { count.saturating_sub(members) };
+        }
+        if place.first_subnet.is_some() && place.finding.has_faults() && place.cap().is_none() {
+            self.hasten_gateway(key, self.pace.joiner_spread());
         }
         if old != named {
             if let Some(hop) = named {

@@ -17,6 +17,8 @@ pub(super) struct Ground {
     pub distance: Option<Micros>,
     /// What a route that misses the station forfeits besides: its vouched length, but for the last link.
     pub forfeit: Micros,
+    /// How far past the station the roster puts the hop before the gateway.
+    pub onward: Micros,
     /// The vouched round trip of the last link, and the station's listed slowness.
     pub last_link: Micros,
     pub slow_hop: Micros,

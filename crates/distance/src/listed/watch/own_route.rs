@@ -14,6 +14,7 @@ use super::{Errand, Job};
 use crate::gauge::Census;
 use crate::listed::credit::TOLERANCE;
 use crate::listed::places::{Key, Least, Place};
+use crate::listed::scouts::NEWS;
 use crate::listed::walk::probe_of;
 use crate::listed::{Listed, Task};
 use crate::probe::{Heard, Query};
@@ -64,7 +65,9 @@ impl Listed {
     pub(in crate::listed) fn sample_gateway(&mut self, key: Key, rtt: Micros) {
         // In a large venue the check is a minute away, and a node that is starting would say `fair` before it.
         let cannot_wait = !self.pace.is_small() && self.is_starting_at(key);
-        let rtt = rtt - self.uplink.standing_queue() - self.places[&key].finding.delay();
+        let place = &self.places[&key];
+        let queue = if place.is_inside() { Micros::ZERO } else { self.uplink.standing_queue() };
+        let rtt = rtt - queue - place.finding.delay();
         if let Some(route) = self.place(key).finding.own_route_mut() {
             route.by_gateway.sample(rtt);
             route.samples = route.samples.saturating_add(1);
@@ -118,7 +121,9 @@ impl Listed {
         if heard.is_none() && query.ttl > Ttl::FIRST {
             if is_silent && Some(query.ttl) >= self.depth_to_check(place) {
                 let is_wanted = !is_traced || self.rng.random_ratio(1, CHECKS_TO_A_TRACE);
-                if !is_wanted || self.now < self.watch.trace_at {
+                // One load delays all of a router's gateways, and its honest subnets must not wait for each other.
+                let may_wait = is_traced || (place.first_subnet.is_none() && place.other_subnets == 0);
+                if !is_wanted || (may_wait && self.now < self.watch.trace_at) {
                     if let Some(route) = self.place(key).finding.own_route_mut() {
                         route.is_presumed = true;
                     }
@@ -130,10 +135,14 @@ impl Listed {
             }
             return self.ask_own_route(key, query.at(query.ttl - 1));
         }
-        let shown = heard.map_or(Micros::ZERO, |it| it.rtt - self.uplink.queue(self.now));
+        let queue = if place.is_inside() { Micros::ZERO } else { self.uplink.queue(self.now) };
+        let shown = heard.map_or(Micros::ZERO, |it| it.rtt - queue);
         let reach = shown + TOLERANCE - self.census.widest(shown);
+        let is_last = place.depth == Some(query.ttl + 1);
+        let onward =
+            if is_last { (self.listed_onward(place) - NEWS).max(Micros::ZERO) } else { Micros::ZERO };
         let is_as_far = heard.is_some_and(|it| it.from == anchor.address)
-            || self.stations[&anchor.address].floor().is_some_and(|it| it <= reach);
+            || self.stations[&anchor.address].floor().is_some_and(|it| it + onward <= reach);
         match self.place(key).finding.own_route_mut() {
             Some(route) if is_as_far => {
                 *route = OwnRoute { checked_at: route.checked_at, ..OwnRoute::default() }

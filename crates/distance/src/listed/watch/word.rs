@@ -39,7 +39,7 @@ impl Page {
     }
 }
 
-/// All but the last two are about every member behind the same last router.
+/// All but the last two are about every member of the same place.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Word {
     /// I have not seen the route to its gateway yet, or have lost sight of it.

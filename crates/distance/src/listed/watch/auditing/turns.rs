@@ -12,7 +12,7 @@ use crate::listed::pools;
 use crate::listed::scouts::NEWS;
 use crate::listed::watch::audit::Ruling;
 use crate::listed::watch::lane::{Crew, ERRORS};
-use crate::listed::watch::{Errand, Job, Level};
+use crate::listed::watch::{Errand, Job, Level, Site};
 use crate::listed::{Listed, PATIENCE, Task};
 use crate::probe::{Heard, Query};
 
@@ -72,7 +72,7 @@ impl Listed {
         pressing.into_iter().min_by_key(|it| Reverse(suspicion(it.1))).map(|it| it.0)
     }
 
-    fn audit_crew(&self, level: Level, nth: usize) -> Crew {
+    fn audit_crew(&self, level: Level, (nth, site): (usize, usize)) -> Crew {
         match level {
             Level::Upper => Crew {
                 seats: 1,
@@ -84,7 +84,16 @@ impl Listed {
                 pools: pools::WATCH,
                 is_front: false,
             },
-            _ => self.crew(&self.watch.duties[nth], level),
+            Level::Before => self.crew(&self.watch.duties[nth], level),
+            // The subnets of one router share its budget.
+            Level::Last => {
+                let duty = &self.watch.duties[nth];
+                let router = |site: &Site| self.places[&site.key].first_subnet.unwrap_or(site.key);
+                let own = router(&duty.sites[site]);
+                let busy =
+                    duty.sites.iter().filter(|it| !it.desk.open.is_empty() && router(it) == own).count();
+                Crew { share: 1.0 / busy.max(1) as f64, ..self.crew(duty, level) }
+            }
         }
     }
 
@@ -101,7 +110,7 @@ impl Listed {
         }
         let Some(next) = self.next_audit(level, at) else { return false };
         let (crew, jitter, dice) =
-            (self.audit_crew(level, nth), self.rng.random_range(0.8..1.2), self.rng.random());
+            (self.audit_crew(level, at), self.rng.random_range(0.8..1.2), self.rng.random());
         // A tiny venue's senders use up the errors of the higher hops, so there one audit waits for another.
         let is_roomy = level == Level::Upper && !self.pace.is_tiny();
         let desk = self.desk(level, at);
@@ -155,7 +164,7 @@ impl Listed {
         query: Query,
         heard: Option<Heard>,
     ) {
-        let (now, crew) = (self.now, self.audit_crew(level, at.0));
+        let (now, crew) = (self.now, self.audit_crew(level, at));
         let is_at_site =
             level != Level::Last || heard.is_some_and(|it| self.is_as_far_as_gateway(at, it.rtt));
         let desk = self.desk(level, at);
