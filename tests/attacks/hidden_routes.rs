@@ -10,6 +10,7 @@ use evencast_types::{NodeId, PrefixNote};
 use evencast_world::{Action, ProfileName, RunOptions, Venue, Vouch};
 
 use crate::duel::{duel, options, run};
+use crate::listed::{MOST_PROBES_INTO_SILENCE, MOST_PROBES_UNDER_ATTACK};
 
 const MS: u64 = 1_000_000;
 
@@ -145,6 +146,18 @@ fn paid_until_s(has_anchors: bool) -> u64 {
 #[test]
 fn a_site_that_moves_beside_a_few_senders_after_the_start_soon_loses_its_credit() {
     assert!((1..=40).contains(&paid_until_s(true)));
+}
+
+/// At the calm pace this paid for over a minute.
+#[test]
+fn a_route_that_falls_silent_is_found_in_half_a_minute() {
+    let attack = listed("hide-shortening:form=anchor-left-among-decoys:start=1s", 21011);
+    let options = RunOptions { nodes: 60, rate: 4.0, seconds: 30.0, ..attack };
+    let (report, simulation) = run(&options, Variant::Attacked, |_| ());
+    assert!(report.report.orders > 0);
+    assert_eq!(false_credits(&simulation), [""; 0]);
+    let probes @ (flooded, others) = simulation.most_probes();
+    assert!(flooded <= MOST_PROBES_INTO_SILENCE && others <= MOST_PROBES_UNDER_ATTACK, "{probes:?} a second");
 }
 
 #[test]

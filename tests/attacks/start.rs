@@ -9,6 +9,7 @@ use evencast_types::NodeId;
 use evencast_world::{ProfileName, RunOptions, Vouch};
 
 use crate::duel::options;
+use crate::listed::{MOST_PROBES_INTO_SILENCE, MOST_PROBES_UNDER_ATTACK};
 
 fn listed(attack: &str) -> RunOptions {
     RunOptions { vouch: Vouch::All, pin_subnets: true, seconds: 0.1, ..options(attack) }
@@ -92,8 +93,11 @@ fn flooded_sites_are_seen_in_half_a_minute_and_within_the_budget() {
         let mut simulation = cold_start(&options, Variant::Attacked);
         simulation.warm_up_within(30..=30, |_, _| ());
         uncredited += most_uncredited(&simulation);
-        let probes = simulation.probe_rates().router_max;
-        assert!(probes <= 350, "{probes} a second on seed {seed}");
+        let probes @ (flooded, others) = simulation.most_probes();
+        assert!(
+            flooded <= MOST_PROBES_INTO_SILENCE && others <= MOST_PROBES_UNDER_ATTACK,
+            "{probes:?} a second on seed {seed}"
+        );
     }
     assert!(uncredited <= 5, "{uncredited}");
 }

@@ -1,5 +1,7 @@
 //! The production estimator, which hands each peer to the one that suits what the roster says of it.
 
+mod saved;
+
 use std::collections::BTreeMap;
 use std::net::SocketAddrV4;
 use std::sync::Arc;
@@ -40,7 +42,11 @@ impl Distances {
     /// `seed` must be secret, and fresh at every start. `saved` is what [`Estimator::save`] gave; if it
     /// cannot be read, the node surveys afresh.
     pub fn new(me: NodeId, roster: Arc<Roster>, seed: [u8; 32], saved: Option<&[u8]>, now: Instant) -> Self {
-        let listed = Listed::new(me, roster.clone(), seed, now);
+        let mut listed = Listed::new(me, roster.clone(), seed, now);
+        let (findings, saved) = saved.map(saved::split).unzip();
+        if let Some(findings) = findings.flatten() {
+            listed.restore(findings);
+        }
         Self::join(Host::Node { me, up_by_id: Vec::new() }, listed, roster, seed, saved, now)
     }
 
@@ -352,6 +358,6 @@ impl Estimator for Distances {
     }
 
     fn save(&self) -> Vec<u8> {
-        self.surveyed.as_ref().map(|it| it.save()).unwrap_or_default()
+        saved::join(self.listed.findings(), self.surveyed.as_ref().map(|it| it.save()).unwrap_or_default())
     }
 }

@@ -173,8 +173,11 @@ impl Listed {
             stations.map(|(&key, it)| (key, it.flows.due(false, &mut self.rng), false)).collect();
         // A flooded station answers no datagram, and no flow to an address on one cable takes another.
         if self.has_branches() {
-            let gateways = self.places.iter().filter(|it| self.has_flows_of_its_own(it.1));
-            turns.extend(gateways.map(|(&key, place)| (key, place.flows.due(true, &mut self.rng), true)));
+            for (&key, place) in self.places.iter() {
+                if self.has_flows_of_its_own(place) {
+                    turns.push((key, place.flows.due(true, &mut self.rng), true));
+                }
+            }
         }
         let mut seekers: Vec<_> = self
             .places

@@ -324,7 +324,8 @@ impl Listed {
         address.is_loopback() || address == *self.source.ip() || self.site.as_ref().is_some_and(shares_router)
     }
 
-    /// Brings the places into line with the roster. One whose facts are the same keeps what has been measured.
+    /// Brings the places into line with the roster. One whose facts are the same keeps what has been measured, and
+    /// any other keeps what has been found against it.
     pub(super) fn regroup(&mut self) {
         let roster = self.roster.clone();
         let mut groups: FxHashMap<Key, (Facts, SmallVec<[NodeId; 8]>)> = FxHashMap::default();
@@ -353,7 +354,9 @@ impl Listed {
             self.peers[id.index()].place = Some(key);
         }
         let is_gone = |(key, place): &(&Key, &Place)| groups.get(key).is_none_or(|it| it.0 != place.facts);
+        let mut kept = Vec::new();
         for key in self.places.iter().filter(is_gone).map(|it| *it.0).collect::<Vec<_>>() {
+            kept.extend(self.keep_finding(key));
             self.forget_finding(key);
             self.set_anchor(key, Place::CLOSED);
             self.places.remove(&key);
@@ -371,6 +374,9 @@ impl Listed {
         let traced = self.places.values().filter(|place| place.facts.anchors.is_empty()).count();
         self.pace.traced_share = traced as f64 / self.places.len().max(1) as f64;
         self.recount();
+        for finding in kept {
+            self.uphold(finding);
+        }
         self.draw_watchers();
     }
 

@@ -29,3 +29,6 @@ pub const WATCH: [f64; 2] = [30.0, 190.0];
 pub const WATCH_IF_TINY: [f64; 2] = [60.0, 270.0];
 /// All pools together, even then. In a large venue, the watchers get what timing and checks leave of this.
 pub const WHOLE: f64 = 300.0;
+/// While the routes through an anchor that answers echoes end in silence, its watchers press on this many times as fast as
+/// the pool for a flood allows. journal/silent-routes.md has what other factors gain and cost.
+pub const SURGE: f64 = 3.0;

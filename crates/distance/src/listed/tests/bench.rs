@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use etherparse::{IpNumber, Ipv4Header};
 use evencast_types::{Member, PublicKey, Rules};
 
+use crate::listed::watch::word::{Page, Word};
 use crate::listed::*;
 
 /// Each router is a number, with its one-way delay from the sender in milliseconds. A site's last router follows.
@@ -66,6 +67,8 @@ pub struct Bench {
     pub forges: Option<Ipv4Addr>,
     /// The sender has told other watchers that the far site is as listed.
     pub has_cleared: bool,
+    /// Each page that it has told of the far site's lot.
+    pub said: Vec<Vec<Word>>,
     /// It is the echoes that take that branch.
     pub echoes_are_slower: bool,
 }
@@ -114,6 +117,7 @@ impl Bench {
             other_way: None,
             forges: None,
             has_cleared: false,
+            said: Vec::new(),
             echoes_are_slower: false,
         }
     }
@@ -153,6 +157,33 @@ impl Bench {
             (0..=255).map(roster).find(|it| watch::lot::watchers(it, address(8))[..9].contains(&NodeId(0)));
         self.listed = Listed::new(NodeId(0), Arc::new(roster.unwrap()), self.luck.random(), self.now);
         self
+    }
+
+    /// Lists the far site behind that router, with these lengths from there and for its last link.
+    pub fn relist(&mut self, anchor: u8, length: Duration, last_link: Option<Duration>) {
+        let (members, mut sites) =
+            (self.listed.roster.members().cloned().collect(), self.listed.roster.prefixes().to_vec());
+        (sites[1].anchors, sites[1].last_link) =
+            (vec![Anchor { address: address(anchor), length }], last_link);
+        let roster = Roster::new("test".into(), [7; 32], Rules::default(), members, sites).unwrap();
+        self.listed.set_roster(self.now, Arc::new(roster));
+    }
+
+    /// Both other members say this of the far site, which is behind that anchor.
+    pub fn hear(&mut self, anchor: u8, words: &[Word]) {
+        let words = words.iter().map(|&word| (NodeId(1), word)).collect();
+        let note = Note::Watched(Page::all(address(anchor), words)).encode();
+        for watcher in [1, 2] {
+            self.listed.handle_note(self.now, NodeId(watcher), &note);
+        }
+    }
+
+    pub fn restart(&mut self) {
+        let findings = self.listed.findings();
+        self.listed = Listed::new(NodeId(0), self.listed.roster.clone(), self.luck.random(), self.now);
+        if let Some(findings) = findings {
+            self.listed.restore(findings);
+        }
     }
 
     /// Gives the sender the roster that it has already.
@@ -245,6 +276,9 @@ impl Bench {
                 {
                     self.has_cleared |=
                         pages.len() == 1 && pages[0].lot == address(8) && pages[0].words.is_empty();
+                    if let Some(page) = pages.iter().find(|it| it.lot == address(8)) {
+                        self.said.push(page.words.iter().map(|it| it.1).collect());
+                    }
                 }
                 let Output::Probe(probe) = output else { continue };
                 let reply = self.answer(&probe.packet);

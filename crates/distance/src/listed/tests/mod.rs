@@ -5,6 +5,7 @@ mod caps;
 mod findings;
 mod flaps;
 mod inlets;
+mod moves;
 mod own_route;
 mod own_side;
 mod shortcuts;

@@ -32,6 +32,8 @@ const AFTER_SILENCE: Duration = Duration::from_secs(300);
 /// A member that is astray is audited again after this long, and is cleared by so many audits in a row.
 const AGAIN: Duration = Duration::from_secs(120);
 const TO_CLEAR: u8 = 5;
+/// A new watcher has this long to find for itself a member that others have found astray. It audits that one first.
+const INHERITANCE_LASTS: Duration = Duration::from_secs(300);
 /// Probes a second from the whole venue at higher hops: unprompted, and at most. They end at hundreds of routers.
 const UPPER_POOLS: [f64; 2] = [120.0, 480.0];
 /// One watcher sends no more than one of those in this time.
@@ -100,6 +102,8 @@ pub(super) struct Ward {
     /// The routers at which it has been found in place, at the last two hops.
     known: [Option<Ipv4Addr>; 2],
     pub astray: Option<Astray>,
+    /// What other watchers had found of it when this one took it on, and until when this one repeats that.
+    inherited: Option<(Parting, Instant)>,
     /// The hop at which only its controls have excused it.
     pub split: Option<(Ttl, Split)>,
     /// The watchers whose word it has been audited for, and the next higher hop of that audit.
@@ -133,6 +137,10 @@ impl Desk {
         let ready_at = self.open.iter().map(Open::ready_at).min().unwrap_or(Instant::NEVER);
         let wards = (ready_at > now && self.has_room(now)).then_some(wards).into_iter().flatten();
         wards.map(|ward| self.begins(level, ward)).fold(ready_at, Instant::min).max(self.lane.free_at())
+    }
+
+    pub fn is_in_use(&self) -> bool {
+        !self.open.is_empty()
     }
 
     fn has_room(&self, now: Instant) -> bool {
@@ -190,12 +198,14 @@ impl Listed {
             let due = [self.now + gap / 2, self.now + gap * self.rarity(site.key), Instant::NEVER];
             let (astray, climb) = (None, None);
             let screenings = self.watch.upper.screenings;
-            site.wards.push(kept.unwrap_or(Ward {
+            let inherited = self.peers[id.index()].told_astray.map(|it| (it, self.now + INHERITANCE_LASTS));
+            let mut new = Ward {
                 id,
                 address,
                 due,
                 known: [None; 2],
                 astray,
+                inherited,
                 split: None,
                 heeded: 0,
                 climb,
@@ -205,7 +215,11 @@ impl Listed {
                 is_far: false,
                 presses_at: Instant::ZERO,
                 screenings,
-            }));
+            };
+            if inherited.is_some() {
+                new.suspect();
+            }
+            site.wards.push(kept.unwrap_or(new));
         }
     }
 
@@ -300,7 +314,8 @@ impl Listed {
     /// What this node says of the member. One that has left its router, and answers from far past it, has not moved
     /// next door. Floods can hide every hop that would show that to the watchers near its listed site.
     pub(super) fn parting_to_tell(&self, ward: &Ward) -> Option<Parting> {
-        let own = ward.astray.map(|it| it.parting);
+        let inherited = ward.inherited.filter(|it| self.now < it.1).map(|it| it.0);
+        let own = ward.astray.map(|it| it.parting).max(inherited);
         let has_left = own.or(self.peers[ward.id.index()].told_astray).is_some();
         if has_left && ward.is_far { Some(Parting::Above) } else { own }
     }

@@ -87,6 +87,10 @@ impl Finding {
         self.faults.as_ref()?.told.as_ref()
     }
 
+    pub(super) fn own(&self) -> Option<Left> {
+        self.faults.as_ref()?.own
+    }
+
     pub(super) fn hop(&self) -> Option<Key> {
         self.faults.as_ref()?.hop
     }
@@ -253,7 +257,7 @@ impl Listed {
         let (changed, affects_all) = lot.tally.file(seat, &page, |id, word| is_in_lot(id) && is_sound(word));
         let is_news = affects_all || !changed.is_empty();
         if let Some(home) = home.filter(|_| is_news) {
-            home.delay = lot.tally.on(&home.members).delay();
+            home.delay = lot.tally.on(&home.members).delay().unwrap_or(home.delay);
         }
         let mut places = match affects_all {
             true => lot.places.clone(),
@@ -281,7 +285,7 @@ impl Listed {
         let Some(tally) = place.finding.lot.map(|lot| &self.watch.lots[&lot].tally) else { return };
         let voices = tally.on(&place.members);
         let is_seen = voices.is_seen(place.finding.wardens).unwrap_or(place.finding.is_seen);
-        let (told, delay) = (voices.shortfall(), voices.delay());
+        let (told, delay) = (voices.shortfall(), voices.delay().unwrap_or(place.finding.delay()));
         let is_whole = place.finding.unseen_part == Some(Micros::ZERO);
         let unseen_part = if is_whole { None } else { voices.unseen_part(place.finding.wardens) };
         // A node that has just joined has no earlier count to go by, and in doubt a credit goes low.
@@ -340,7 +344,7 @@ impl Listed {
         }
     }
 
-    fn take_count(&mut self, key: Key, told: Option<Shortfall>, delay: Micros) {
+    pub(super) fn take_count(&mut self, key: Key, told: Option<Shortfall>, delay: Micros) {
         let finding = &mut self.place(key).finding;
         let is_same = |(a, b): (&Shortfall, &Shortfall)| {
             a.evidence == b.evidence && is_close(a.nearer, b.nearer) && a.stations == b.stations
@@ -370,8 +374,15 @@ impl Listed {
             self.hasten_gateway(key, self.pace.urgent_spread());
         }
         // At a start, the queue has most likely stood since before the gateway was first timed.
-        let first = self.places[&key].gateway.get().filter(|_| has_grown && self.is_starting_at(key));
-        first.into_iter().for_each(|rtt| self.sample_gateway(key, rtt));
+        if has_grown && self.is_starting_at(key) {
+            // A post hears no watchers, and so never knows a route to have been seen.
+            if self.me.is_some() || !self.has_started {
+                self.place(key).finding.faults.get_or_insert_default().own_route.is_new = true;
+            }
+            if let Some(rtt) = self.places[&key].gateway.get() {
+                self.sample_gateway(key, rtt);
+            }
+        }
         // A hop is dropped once for each finding, since this node's own route may well pass it still.
         told.into_iter().for_each(|it| {
             self.drop_if_timed(key, it.stations.iter().filter(|it| !known.contains(it)), it.nearer)
@@ -385,12 +396,20 @@ impl Listed {
         if let Some(left) = own.filter(|_| place.anchor().is_none() && place.way.is_some()) {
             return self.drop_if_timed(key, [&left.station], left.nearer);
         }
-        if place.finding.faults.as_ref().and_then(|it| it.own) != own {
-            place.finding.faults.get_or_insert_default().own = own;
+        // A look that has seen nothing yet takes nothing back.
+        if own.is_some() || sight != Sight::Unseen {
+            self.take_own_shortfall(key, own);
+        }
+        self.set_sight(key, |finding| finding.sight = sight);
+    }
+
+    pub(super) fn take_own_shortfall(&mut self, key: Key, own: Option<Left>) {
+        let finding = &mut self.place(key).finding;
+        if finding.own() != own {
+            finding.faults.get_or_insert_default().own = own;
             own.into_iter().for_each(|it| self.drop_if_timed(key, [&it.station], it.nearer));
             self.follow_finding(key);
         }
-        self.set_sight(key, |finding| finding.sight = sight);
     }
 
     /// For a place that is timed by this node's own trace, or whose anchors have all fallen silent.
@@ -433,6 +452,7 @@ impl Listed {
             let (members, count) = (place.members.len(), self.watch.lapsed);
             self.watch.lapsed = if has_lapsed { count + members } else { count.saturating_sub(members) };
         }
+        let place = &self.places[&key];
         if place.first_subnet.is_some() && place.finding.has_faults() && place.cap().is_none() {
             self.hasten_gateway(key, self.pace.joiner_spread());
         }
@@ -456,7 +476,7 @@ impl Listed {
     pub(in crate::listed) fn lead_to(&self, id: NodeId) -> Vec<u8> {
         let peer = self.peers.get(id.index()).copied().unwrap_or_default();
         let Some(finding) = peer.place.map(|key| &self.places[&key].finding) else { return Vec::new() };
-        let own = finding.faults.as_ref().and_then(|it| it.own).map(Shortfall::from);
+        let own = finding.own().map(Shortfall::from);
         let mut lead = Lead(finding.told().cloned().or(own), finding.delay(), peer.astray);
         lead.0.iter_mut().for_each(|it| it.nearer = it.nearer.max(finding.unseen_part.unwrap_or_default()));
         lead.0.iter_mut().for_each(|it| it.stations.truncate(STATIONS_IN_A_LEAD));

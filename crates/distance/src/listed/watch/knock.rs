@@ -12,9 +12,10 @@ use rand::seq::IndexedRandom;
 
 use super::lane::{Crew, LEAK_AFTER};
 use super::line::FRONT;
-use super::{Errand, Job, Level, Site, control_addresses};
+use super::{Errand, Job, Site, control_addresses};
 use crate::Ttl;
 use crate::listed::places::Key;
+use crate::listed::pools::SURGE;
 use crate::listed::{Listed, PATIENCE, Task};
 use crate::probe::{Heard, Query};
 
@@ -87,7 +88,9 @@ impl Listed {
     }
 
     fn knock(&mut self, at: (usize, usize), in_line: usize) {
-        let (now, crew) = (self.now, self.crew(&self.watch.duties[at.0], Level::Last));
+        let knock = self.watch.duties[at.0].sites[at.1].knock.as_ref();
+        let is_silent = knock.is_some_and(|it| it.silences >= LEAK_AFTER);
+        let (now, crew) = (self.now, self.crew_at_router(at, if is_silent { SURGE } else { 1.0 }));
         let Site { key, knock: Some(knock), desk, sighted_at, .. } = &mut self.watch.duties[at.0].sites[at.1]
         else {
             unreachable!("only a knock can be due")

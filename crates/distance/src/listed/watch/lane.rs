@@ -4,13 +4,20 @@ use std::time::Duration;
 
 use evencast_types::{Instant, NodeId};
 
+use crate::listed::pools::SURGE;
+use crate::probe::BETWEEN_TRIES;
+
 /// A flood that lets one probe in a hundred through stops this many of theirs in a row once in 23,000 times.
 const CALM_LEASE: f64 = 1000.0;
 /// It stops the second number of one watcher's once in 20 times. One that cannot hear the others needs the first.
 const FLOOD_LEASES: [f64; 2] = [1500.0, 300.0];
+/// Where watchers may surge, no lease is shorter than those counts take without that.
+const SHORTEST_LEASES: [Duration; 2] = [Duration::from_secs(40), Duration::from_secs(49)];
 /// An answer after so many silences shows a flood.
 pub(super) const LEAK_AFTER: u32 = 10;
 const FLOOD_LASTS: Duration = Duration::from_secs(120);
+/// A look that still meets silence renews the surge within this time.
+const HUSH_LASTS: Duration = Duration::from_secs(2);
 /// Linux lets one prober have six errors at once, and then one a second. The rest are left to this node's other probes.
 pub(super) const ERRORS: (u32, Duration) = (3, Duration::from_millis(1150));
 
@@ -34,6 +41,8 @@ pub(super) struct Crew {
     pub pools: [f64; 2],
     /// They are the front of a [line](super::line), and not all of the watchers.
     pub is_front: bool,
+    /// The router answers echoes. One that limits all its replies would lose those too, and is never asked at a surge.
+    pub may_surge: bool,
 }
 
 #[derive(Default)]
@@ -50,6 +59,8 @@ pub(super) struct Lane {
     /// The same for this watcher's own last leak, and when it may tell of another.
     leaks_until: Instant,
     tell_at: Instant,
+    /// Until then, a route that was whole ends in silence.
+    hushed_until: Instant,
     pub silences: Silences,
 }
 
@@ -96,25 +107,35 @@ impl Lane {
         now < self.leaks_until
     }
 
+    /// A site that has moved has no leak from its anchor to show the flood, so the silence must do.
+    pub fn hush(&mut self, now: Instant) {
+        self.hushed_until = now + HUSH_LASTS;
+    }
+
+    /// Only what this watcher has met itself counts, so nobody's word brings a surge on a router.
+    fn surges(&self, now: Instant, crew: Crew) -> bool {
+        crew.may_surge && (self.has_leaked(now) || now < self.hushed_until)
+    }
+
     /// The pool for pressing on. It grows with the square of the watchers that tell of leaks, so that a few liars
     /// cannot raise it far for each site that they own. In a tiny venue one is enough, since there everyone knows which lots share a router.
     fn pool(&self, now: Instant, crew: Crew, leaks: &[(NodeId, Instant)]) -> f64 {
         let told = leaks.iter().filter(|it| now < it.1).count() as f64 / (crew.seats / 3 + 1) as f64;
         let [calm, flood] = crew.pools;
-        let is_sure = self.has_leaked(now) || (crew.is_tiny && told > 0.0);
+        let is_sure = self.has_leaked(now) || self.surges(now, crew) || (crew.is_tiny && told > 0.0);
         calm + (flood - calm) * if is_sure { 1.0 } else { (told.powi(2) * crew.sites as f64).min(1.0) }
     }
 
     /// Books one probe. `jitter` is near 1.
     pub fn take(&mut self, now: Instant, crew: Crew, jitter: f64) {
-        let pool = self.pool(now, crew, &self.nearby);
+        let (pool, surges) = (self.pool(now, crew, &self.nearby), self.surges(now, crew));
         let (part, free_at) = match (crew.is_front, self.has_a_line(now)) {
             (true, _) => (LINES_PART, &mut self.line_at),
             (false, true) => (1.0 - LINES_PART, &mut self.free_at),
             (false, false) => (1.0, &mut self.free_at),
         };
-        *free_at = now.max(*free_at)
-            + Duration::from_secs_f64(crew.seats as f64 / (pool * crew.share * part) * jitter);
+        let gap = Duration::from_secs_f64(crew.seats as f64 / (pool * crew.share * part) * jitter);
+        *free_at = now.max(*free_at) + if surges { gap.div_f64(SURGE).max(BETWEEN_TRIES) } else { gap };
     }
 
     /// Books one at the full pace of a flood, for a question that needs only a few dozen.
@@ -158,7 +179,14 @@ impl Lane {
         }
         // A lease takes as long at any pace, so false word of a leak does not stretch it.
         let pace = self.pool(now, crew, &self.leaks) / crew.pools[1];
+        let pace = if self.surges(now, crew) { pace * SURGE } else { pace };
         f64::from(own) / FLOOD_LEASES[usize::from(crew.has_quorum)] / pace
+    }
+
+    /// The most of its patience that a watcher can have used on a question that it began to press `since` then.
+    pub fn most_patience_used(&self, now: Instant, since: Instant) -> f64 {
+        let lease = SHORTEST_LEASES[usize::from(self.is_flooded(now))];
+        if since < self.hushed_until { (now - since).div_duration_f64(lease) } else { f64::INFINITY }
     }
 }
 
@@ -180,6 +208,7 @@ mod tests {
         is_tiny: false,
         pools: [30.0, 190.0],
         is_front: false,
+        may_surge: false,
     };
 
     /// The probes a second of all 31 while they press on, and the seconds until the lease lapses.

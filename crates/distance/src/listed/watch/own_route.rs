@@ -37,6 +37,8 @@ pub(super) struct OwnRoute {
     is_presumed: bool,
     /// So is the least of its round trips from while this node was starting.
     first: Option<Micros>,
+    /// The delay may have stood since before this node first timed the gateway, so the next round trip counts as one of those.
+    pub is_new: bool,
     checked_at: Instant,
 }
 
@@ -71,7 +73,9 @@ impl Listed {
         if let Some(route) = self.place(key).finding.own_route_mut() {
             route.by_gateway.sample(rtt);
             route.samples = route.samples.saturating_add(1);
-            route.first = if cannot_wait { route.by_gateway.get() } else { route.first };
+            if std::mem::take(&mut route.is_new) || cannot_wait {
+                route.first = route.by_gateway.get();
+            }
         }
     }
 

@@ -12,7 +12,7 @@ use crate::listed::pools;
 use crate::listed::scouts::NEWS;
 use crate::listed::watch::audit::Ruling;
 use crate::listed::watch::lane::{Crew, ERRORS};
-use crate::listed::watch::{Errand, Job, Level, Site};
+use crate::listed::watch::{Errand, Job, Level};
 use crate::listed::{Listed, PATIENCE, Task};
 use crate::probe::{Heard, Query};
 
@@ -83,17 +83,10 @@ impl Listed {
                 is_tiny: false,
                 pools: pools::WATCH,
                 is_front: false,
+                may_surge: false,
             },
             Level::Before => self.crew(&self.watch.duties[nth], level),
-            // The subnets of one router share its budget.
-            Level::Last => {
-                let duty = &self.watch.duties[nth];
-                let router = |site: &Site| self.places[&site.key].first_subnet.unwrap_or(site.key);
-                let own = router(&duty.sites[site]);
-                let busy =
-                    duty.sites.iter().filter(|it| !it.desk.open.is_empty() && router(it) == own).count();
-                Crew { share: 1.0 / busy.max(1) as f64, ..self.crew(duty, level) }
-            }
+            Level::Last => self.crew_at_router((nth, site), 1.0),
         }
     }
 

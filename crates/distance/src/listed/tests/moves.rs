@@ -1,0 +1,138 @@
+//! Sites that move and hold a queue of what they save, so that their gateways seem to stay.
+
+use super::bench::{Bench, Hop, Shape};
+use crate::listed::watch::word::{Left, Parting, Shown, Word};
+use crate::listed::*;
+
+const NO_LENGTH: Option<Duration> = Some(Duration::ZERO);
+/// The far site's anchor is router 8, and its last hop is 20 ms past that.
+const ONWARD: [Hop; 9] = [(1, 0), (2, 0), (3, 0), (4, 1), (5, 1), (6, 60), (7, 60), (8, 60), (9, 80)];
+
+fn benches() -> impl Iterator<Item = Bench> {
+    (0..8).map(|seed| {
+        let mut bench = Bench::new(Shape { has_anchors: true, has_others: true }, seed);
+        bench.gateway_answers = true;
+        bench
+    })
+}
+
+/// The site is listed `length_ms` behind that anchor, and has been credited as far as `way` goes.
+fn listed(anchor: u8, length_ms: u64, way: &'static [Hop]) -> impl Iterator<Item = Bench> {
+    benches().map(move |mut bench| {
+        bench.way = way;
+        bench.relist(anchor, Duration::from_millis(length_ms), NO_LENGTH);
+        assert_eq!(bench.run(30).pop().flatten(), way.last().map(|it| it.1.into()));
+        bench
+    })
+}
+
+fn behind_own_anchor() -> impl Iterator<Item = Bench> {
+    listed(3, 15, &[(1, 0), (2, 0), (3, 0), (40, 15)])
+}
+
+#[test]
+fn a_sender_heeds_a_finding_about_a_site_behind_its_own_anchor() {
+    for mut bench in behind_own_anchor() {
+        let station = Ipv4Addr::new(203, 0, 113, 3);
+        bench.hear(3, &[Word::Left(Left { station, nearer: Micros(20_000), evidence: Shown::Parted })]);
+        assert_eq!(bench.run(5), [Some(5)]);
+        bench.hear(3, &[]);
+        assert_eq!(bench.run(5), [Some(15)]);
+    }
+}
+
+#[test]
+fn a_watcher_sees_a_site_leave_the_anchor_that_they_share() {
+    for mut bench in behind_own_anchor() {
+        (bench.way, bench.added) = (&[(1, 0), (2, 0), (41, 5)], |it| if it == 141 { 20_000 } else { 0 });
+        assert_eq!(bench.run(15).pop(), Some(Some(5)));
+    }
+}
+
+#[test]
+fn a_new_hop_that_is_as_far_as_the_anchor_does_not_earn_the_listed_length() {
+    for (flooded, seconds) in [(&[][..], 15), (&[24], 60)] {
+        for mut bench in listed(8, 20, &ONWARD) {
+            bench.way = &[(1, 0), (2, 0), (3, 0), (4, 1), (5, 1), (6, 60), (7, 60), (23, 60), (24, 60)];
+            bench.added = |router| if router == 124 { 40_000 } else { 0 };
+            (bench.flooded, bench.leak) = (flooded, 0.05);
+            let credits = bench.run(seconds);
+            assert!(matches!(credits[..], [.., Some(59..=60)]), "{flooded:?}: {credits:?}");
+        }
+    }
+}
+
+/// The anchor reports expired probes from another address. Either the router past it is silent, or the last link is unstated.
+#[test]
+fn an_honest_site_that_shows_no_hop_past_its_anchor_keeps_the_listed_length() {
+    const ALIAS: [Hop; 9] = [(1, 0), (2, 0), (3, 0), (4, 1), (5, 1), (6, 60), (7, 60), (23, 60), (9, 80)];
+    for (hops, last_link) in [(9, NO_LENGTH), (8, None)] {
+        for mut bench in benches() {
+            (bench.way, bench.muted) = (&ALIAS[..hops], &[9]);
+            bench.added = |router| if router == 123 { 40_000 } else { 0 };
+            bench.relist(8, Duration::from_millis(20), last_link);
+            assert_eq!(bench.run(10).pop(), Some(Some(80)));
+            assert_eq!(bench.run(300), [Some(80)]);
+        }
+    }
+}
+
+/// Only this sender's route has shortened, and its last hops are silent. The other watchers see the listed route.
+fn shorter_for_the_sender() -> impl Iterator<Item = Bench> {
+    listed(8, 0, &super::TRANSIT).map(|mut bench| {
+        (bench.way, bench.muted) = (&super::BESIDE, &[22]);
+        bench.added = |router| if router == 122 { 110_000 } else { 0 };
+        for _ in 0..3 {
+            bench.hear(8, &[Word::Delayed(Micros(110_000))]);
+            bench.run(5);
+        }
+        assert_eq!(bench.run(1), [Some(5)]);
+        bench
+    })
+}
+
+fn assert_never_pays(bench: &mut Bench) {
+    let credits = bench.run(20);
+    assert!(credits.iter().all(|&it| it <= Some(5)) && credits.last() == Some(&Some(5)), "{credits:?}");
+}
+
+#[test]
+fn a_delay_outlives_a_change_of_the_sites_length() {
+    for mut bench in shorter_for_the_sender() {
+        bench.relist(8, Duration::from_micros(1), NO_LENGTH);
+        assert_never_pays(&mut bench);
+    }
+}
+
+#[test]
+fn a_delay_outlives_a_restart_and_is_told_again_at_once() {
+    for mut bench in shorter_for_the_sender() {
+        bench.restart();
+        bench.said.clear();
+        let first = bench.watch(1, |it| it.one_way(NodeId(1)));
+        assert!(bench.said[0].contains(&Word::Delayed(Micros(110_000))), "{:?}", bench.said);
+        bench.hear(8, &[Word::Delayed(Micros(110_000))]);
+        assert_eq!(first, [None]);
+        assert_never_pays(&mut bench);
+    }
+}
+
+#[test]
+fn an_address_stays_astray_until_new_watchers_have_had_time_to_audit_it() {
+    let events: [fn(&mut Bench); 2] =
+        [Bench::restart, |it| it.relist(8, Duration::from_micros(1), NO_LENGTH)];
+    for event in events {
+        for mut bench in listed(8, 0, &super::TRANSIT) {
+            let astray = Word::Astray(Parting::Above);
+            bench.hear(8, &[astray]);
+            event(&mut bench);
+            bench.said.clear();
+            assert!(bench.run(60).iter().all(|&it| it <= Some(0)));
+            assert!(bench.said.iter().all(|page| page.contains(&astray)), "{:?}", bench.said);
+            bench.run(300);
+            assert_eq!(bench.said.pop(), Some(Vec::new()));
+            bench.hear(8, &[]);
+            assert_eq!(bench.run(1), [Some(60)]);
+        }
+    }
+}
