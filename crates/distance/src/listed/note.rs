@@ -33,7 +33,18 @@ impl Note {
         postcard::to_stdvec(&(KIND, self)).expect("a note is plain data")
     }
 
+    /// The same, followed by the number of its author's roster. Release 0.5.0 reads past that.
+    pub fn encode_under(&self, roster: u32) -> Vec<u8> {
+        postcard::to_stdvec(&(KIND, self, roster)).expect("a note is plain data")
+    }
+
+    /// With the number of its author's roster, if it has one.
+    pub fn decode_with_roster(bytes: &[u8]) -> Option<(Self, Option<u32>)> {
+        let (note, rest) = postcard::take_from_bytes(bytes.strip_prefix(&[KIND])?).ok()?;
+        Some((note, postcard::from_bytes(rest).ok()))
+    }
+
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        postcard::from_bytes(bytes.strip_prefix(&[KIND])?).ok()
+        Some(Self::decode_with_roster(bytes)?.0)
     }
 }

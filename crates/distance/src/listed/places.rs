@@ -354,7 +354,12 @@ impl Listed {
             self.peers[id.index()].place = Some(key);
         }
         let is_gone = |(key, place): &(&Key, &Place)| groups.get(key).is_none_or(|it| it.0 != place.facts);
-        let mut kept = Vec::new();
+        let is_new = |(key, (facts, _)): &(&Key, &(Facts, _))| {
+            let first = |facts: &Facts| facts.anchors.first().map(|it| it.address);
+            !self.places.is_empty() && self.places.get(key).is_none_or(|it| first(&it.facts) != first(facts))
+        };
+        let (new, mut kept) = (Vec::from_iter(groups.iter().filter(is_new).map(|it| *it.0)), Vec::new());
+        let firsts = Vec::from_iter(self.places.iter().map(|(&key, it)| (key, it.members[0])));
         for key in self.places.iter().filter(is_gone).map(|it| *it.0).collect::<Vec<_>>() {
             kept.extend(self.keep_finding(key));
             self.forget_finding(key);
@@ -374,6 +379,12 @@ impl Listed {
         let traced = self.places.values().filter(|place| place.facts.anchors.is_empty()).count();
         self.pace.traced_share = traced as f64 / self.places.len().max(1) as f64;
         self.recount();
+        for (key, old) in firsts {
+            self.pass_on_words(key, old);
+        }
+        for key in new {
+            self.await_watchers_of(key);
+        }
         for finding in kept {
             self.uphold(finding);
         }

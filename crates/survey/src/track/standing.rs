@@ -182,20 +182,17 @@ impl Tracker {
             && !subnet.beacons.iter().any(|&it| self.stands_in(it, subnet))
     }
 
-    /// A node that is starting waits for this, where there are turns enough. With more than a panel of members, or after a
-    /// restart, it does not wait for a way whose gateway and members have answered from where they should.
+    /// A node that is starting waits for this, where there are turns enough. With more than a panel of members, it does
+    /// not wait for a way whose gateway and members have answered from where they should.
     pub(super) fn awaits_check(&self, subnet: &Subnet) -> bool {
         let is_mute = |id: &NodeId| self.peers[id.index()].own.is_none() && !self.awaits_greeting(*id);
         let is_uncapped = |door| door == Door::Swallowed || subnet.peers.iter().any(is_mute);
         // No member can change how many hops away its gateway is.
         let is_past = |it: &AnchorId| (Ttl::FIRST..=self.anchors[it].depth).contains(&subnet.depth);
-        let may_be_off = || self.is_tiny() || subnet.beacons.iter().all(is_past);
+        let may_be_off = || subnet.way == RouteToSubnet::Untraced && subnet.beacons.iter().all(is_past);
         self.is_small()
             && match subnet.finding.blind() {
-                Some(it) => {
-                    subnet.is_unchecked
-                        && (is_uncapped(it.door) || (subnet.way == RouteToSubnet::Untraced && may_be_off()))
-                }
+                Some(it) => subnet.is_unchecked && (self.is_tiny() || is_uncapped(it.door) || may_be_off()),
                 None => self.has_unchecked_course(subnet),
             }
     }

@@ -24,6 +24,16 @@ fn in_site(site: u8, host: u8) -> Ipv4Addr {
     Ipv4Addr::new(198, 51, 100 + site, host)
 }
 
+fn member(id: u8, address: Ipv4Addr) -> Member {
+    Member {
+        id: NodeId(id.into()),
+        name: id.to_string(),
+        keys: vec![PublicKey([id; 32])],
+        address: SocketAddrV4::new(address, 7400 + u16::from(id.saturating_sub(2))),
+        gateway: None,
+    }
+}
+
 #[derive(Clone, Copy, Default)]
 pub struct Shape {
     /// The far site's is router 8, the other's 31, and the sender's own 3.
@@ -75,13 +85,6 @@ pub struct Bench {
 
 impl Bench {
     pub fn new(Shape { has_anchors, has_others }: Shape, seed: u8) -> Self {
-        let member = |id: u8| Member {
-            id: NodeId(id.into()),
-            name: id.to_string(),
-            keys: vec![PublicKey([id; 32])],
-            address: SocketAddrV4::new(in_site(id, 2), 7400),
-            gateway: None,
-        };
         let site = |id: u8| PrefixNote {
             pinned: true,
             gateway: Some(in_site(id, 1)),
@@ -91,7 +94,8 @@ impl Bench {
             ..PrefixNote::on(format!("{}/24", in_site(id, 0)).parse().unwrap())
         };
         let (members, sites) = if has_others { (0..3, 0..3) } else { (0..2, 1..2) };
-        let (members, sites) = (members.map(member).collect(), sites.map(site).collect());
+        let (members, sites) =
+            (members.map(|id| member(id, in_site(id, 2))).collect(), sites.map(site).collect());
         let roster = Roster::new("test".into(), [7; 32], Rules::default(), members, sites).unwrap();
         let now = Instant::from_nanos(1 << 40);
         Self {
@@ -178,6 +182,18 @@ impl Bench {
         }
     }
 
+    /// Gives the sender the next roster, which has these members. Each is its id and its site, and site 3 is behind the
+    /// far site's anchor.
+    pub fn seat(&mut self, seats: &[(u8, u8)]) {
+        let old = self.listed.roster.clone();
+        let mut sites = old.prefixes()[..3].to_vec();
+        let (prefix, gateway) = (format!("{}/24", in_site(3, 0)).parse().unwrap(), Some(in_site(3, 1)));
+        sites.push(PrefixNote { prefix, gateway, ..sites[1].clone() });
+        let members = seats.iter().map(|&(id, site)| member(id, in_site(site, 2))).collect();
+        let roster = Roster::new("test".into(), [7; 32], Rules::default(), members, sites).unwrap();
+        self.listed.set_roster(self.now, Arc::new(roster.with_history(old.number() + 1, Vec::new())));
+    }
+
     pub fn restart(&mut self) {
         let findings = self.listed.findings();
         self.listed = Listed::new(NodeId(0), self.listed.roster.clone(), self.luck.random(), self.now);
@@ -200,7 +216,7 @@ impl Bench {
         let (way, answers): (&[Hop], _) = match to.octets() {
             [198, 51, 100, host] => (&[], host == 1),
             [198, 51, 101, host] if self.way.is_empty() => (&[], host == 1 && self.gateway_answers),
-            [198, 51, 101, 1] => (far_way, self.gateway_answers),
+            [198, 51, 101 | 103, 1] => (far_way, self.gateway_answers),
             [198, 51, 101, host] => (far_way, self.member_answers && host == 2),
             [198, 51, 102, host] => (&OTHER, host == 1),
             [.., router] => (

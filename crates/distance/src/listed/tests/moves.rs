@@ -1,7 +1,7 @@
 //! Sites that move and hold a queue of what they save, so that their gateways seem to stay.
 
 use super::bench::{Bench, Hop, Shape};
-use crate::listed::watch::word::{Left, Parting, Shown, Word};
+use crate::listed::watch::word::{Left, Page, Parting, Shown, Word};
 use crate::listed::*;
 
 const NO_LENGTH: Option<Duration> = Some(Duration::ZERO);
@@ -134,5 +134,39 @@ fn an_address_stays_astray_until_new_watchers_have_had_time_to_audit_it() {
             bench.hear(8, &[]);
             assert_eq!(bench.run(1), [Some(60)]);
         }
+    }
+}
+
+const FOUNDERS: [(u8, u8); 3] = [(0, 0), (1, 1), (2, 2)];
+
+#[test]
+fn a_joiner_behind_a_known_anchor_waits_for_watchers_that_know_of_it() {
+    for mut bench in listed(8, 0, &super::TRANSIT) {
+        bench.hear(8, &[]);
+        bench.muted = &[8];
+        bench.seat(&[&FOUNDERS[..], &[(3, 3)]].concat());
+        let mut credits_once_told = |roster: Option<u32>| {
+            let note = Note::Watched(Page::all(Ipv4Addr::new(203, 0, 113, 8), Vec::new()));
+            for (roster, watcher) in roster.into_iter().flat_map(|it| [(it, 1), (it, 2), (it, 3)]) {
+                bench.listed.handle_note(bench.listed.now, NodeId(watcher), &note.encode_under(roster));
+            }
+            bench.watch(2, |it| it.one_way(NodeId(3)).map(|it| it.as_millis()))
+        };
+        assert_eq!([None, Some(0), Some(1)].map(&mut credits_once_told), [[None], [None], [Some(60)]]);
+    }
+}
+
+#[test]
+fn a_finding_outlives_the_member_that_it_was_told_of() {
+    for mut bench in listed(8, 0, &super::TRANSIT) {
+        bench.seat(&[&FOUNDERS[..], &[(3, 1), (4, 2), (5, 2), (6, 2)]].concat());
+        let station = Ipv4Addr::new(203, 0, 113, 8);
+        let left = Word::Left(Left { station, nearer: Micros(110_000), evidence: Shown::Parted });
+        let note = Note::Watched(Page::all(station, vec![(NodeId(1), left)])).encode();
+        for watcher in [2, 4, 5, 6] {
+            bench.listed.handle_note(bench.listed.now, NodeId(watcher), &note);
+        }
+        bench.seat(&[(0, 0), (2, 2), (3, 1), (4, 2), (5, 2), (6, 2)]);
+        assert_eq!(bench.watch(2, |it| it.one_way(NodeId(3)).map(|it| it.as_millis())), [Some(5)]);
     }
 }

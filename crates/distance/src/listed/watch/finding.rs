@@ -33,6 +33,8 @@ const NEWS_TRAVELS: Duration = Duration::from_secs(2);
 pub(in crate::listed) struct Finding {
     /// None at a post, and for a place that has no gateway.
     pub(super) lot: Option<Ipv4Addr>,
+    /// The number of the roster that brought it into that lot while this node ran. No word from before that is about it.
+    pub(super) listed_since: Option<u32>,
     /// None in a small venue.
     pub(super) wardens: Option<Wardens>,
     /// How much of the round trip that its anchor would earn it has never been seen. None until any of it has.

@@ -108,7 +108,7 @@ mod tests {
         assert!(pages.windows(2).all(|it| it[0].last.0 + 1 == it[1].first.0));
         for page in pages {
             assert!(page.words.iter().all(|it| (page.first..=page.last).contains(&it.0)));
-            assert!(Note::Watched(vec![page]).encode().len() <= MAX_NOTE_BYTES);
+            assert!(Note::Watched(vec![page]).encode_under(u32::MAX).len() <= MAX_NOTE_BYTES);
         }
     }
 }

@@ -94,6 +94,18 @@ fn a_saved_way_is_traced_again_before_a_node_starts() {
 }
 
 #[test]
+fn a_gateway_that_answers_as_late_as_before_bears_out_no_saved_way() {
+    for mut bench in benches(Some(GATEWAY)) {
+        bench.member_hops = Some(9);
+        bench.assert_settles(20, 60);
+        // It has lost as much as the member now adds at its router.
+        bench.way = PEERING.iter().map(|&hop| if hop.0 == LAST { (LAST, 60) } else { hop }).collect();
+        bench.restart();
+        bench.assert_starts_with(5);
+    }
+}
+
+#[test]
 fn a_credit_comes_back_after_an_outage() {
     for (blind, refuses, restarts) in (0..12).map(|it| (PROOFS[it % 3], it / 3 % 2 == 1, it >= 6)) {
         for mut bench in benches(blind) {
