@@ -18,7 +18,7 @@ use ipnet::Ipv4Net;
 use rand_chacha::ChaCha8Rng;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use draw::Block;
+pub(crate) use draw::Block;
 pub use draw::{Draw, PANEL_SIZE};
 use duty::Duties;
 use own_link::is_lone_guess;

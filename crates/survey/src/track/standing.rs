@@ -11,6 +11,7 @@ use super::trace::SHORTFALLS_TO_PART;
 use super::{AnchorId, RouteToSubnet, Subnet, SubnetId, Tracker};
 use crate::credit::{Credit, Evidence, LastLinkFact, credit};
 use crate::defence::Defence;
+use crate::panel::Block;
 use crate::{Door, Proof};
 
 /// A change is over when no credit has moved for this long.
@@ -242,6 +243,13 @@ impl Tracker {
         }
     }
 
+    /// Whether the way to a member of this node's own block has parted from its beacon's at this node's own router. A panel
+    /// names that router's parent if the router is short of errors, but the member is next door all the same.
+    fn turns_at_home(&self, id: NodeId) -> bool {
+        let block = |id| self.roster.member(id).map(|it| Block::of(*it.address.ip()));
+        self.peers[id.index()].parted_at == Some(Micros::ZERO) && self.me.and_then(block) == block(id)
+    }
+
     /// What is known of a peer, or else how it stands.
     fn evidence(&self, id: NodeId, subnet: &Subnet) -> Result<(Evidence, Progress), Progress> {
         let (peer, link) = (&self.peers[id.index()], self.link(id));
@@ -251,7 +259,10 @@ impl Tracker {
         if link == LastLinkFact::Barred {
             return Ok((evidence, Progress::Done));
         }
-        if subnet.finding.proof == Proof::OnLink || subnet.way == RouteToSubnet::Home {
+        if subnet.finding.proof == Proof::OnLink
+            || subnet.way == RouteToSubnet::Home
+            || self.turns_at_home(id)
+        {
             let anchor = gateway.unwrap_or_default().min(NEXT_DOOR);
             // A tunnel hides every router, so that a peer at its far end seems to be next door.
             let is_far = peer.least_own.is_some_and(|own| own > anchor + NOTICEABLE * 2);
@@ -305,9 +316,7 @@ impl Tracker {
         let former = subnet.former_cap.filter(|_| subnet.cap().is_none()).map(|it| it.0);
         let caps = [evidence.beyond, parted_at, peer.flow.cap(), former, peer.former_own];
         evidence.beyond = caps.into_iter().flatten().min();
-        // A way that parts at this node's own router has a cap of zero, since no comparison times that router. Its peer
-        // is held to the limit for a member next door.
-        let is_near = |cap: Micros| peer.own.is_some_and(|own| own <= cap.max(NEXT_DOOR) + NOTICEABLE * 2);
+        let is_near = |cap: Micros| peer.own.is_some_and(|own| own <= cap + NOTICEABLE * 2);
         let cut_at = match subnet.finding.blind() {
             Some(_) => self.nearer_than_beacons(subnet).filter(|_| subnet.shortfalls >= SHORTFALLS_TO_PART),
             None => parted_at.filter(|&it| it + NEWS < gauge.floor),

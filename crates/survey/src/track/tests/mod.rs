@@ -146,6 +146,14 @@ impl Bench {
         tracker
     }
 
+    fn move_sender_beside_member(&mut self) {
+        let mut members: Vec<_> = self.roster.members().cloned().collect();
+        members[0].address.set_ip(Ipv4Addr::new(198, 51, 100, 3));
+        self.roster =
+            Arc::new(Roster::new("test".into(), [7; 32], Rules::default(), members, Vec::new()).unwrap());
+        self.tracker = Self::tracker(&self.roster, &self.finding, self.seed, self.now);
+    }
+
     fn restart(&mut self) {
         let saved = self.tracker.save();
         self.tracker = Self::tracker(&self.roster, &self.finding, self.seed, self.now);

@@ -70,9 +70,15 @@ fn a_beacon_is_checked_before_a_node_starts_with_no_blind_address() {
 }
 
 #[test]
-fn a_way_that_parts_at_the_senders_own_router_is_held_to_the_limit_for_next_door() {
-    for (member_us, progress) in [(2200, Progress::Done), (2600, Progress::Parted)] {
+fn a_way_that_parts_at_the_senders_own_router_leads_next_door_only_in_its_own_block() {
+    use Progress::{Done, Parted, Tunnelled};
+    for (is_own_block, member_us, progress) in
+        [(false, 1900, Done), (false, 2200, Parted), (true, 1900, Done), (true, 2200, Tunnelled)]
+    {
         for mut bench in benches(None) {
+            if is_own_block {
+                bench.move_sender_beside_member();
+            }
             (bench.way, bench.member_hops, bench.member_rtt) = (vec![(1, 0)], Some(1), Micros(member_us));
             bench.routes = vec![(address(BEACON), vec![(1, 0), (BEACON, 1)])];
             bench.run(60);
