@@ -25,3 +25,5 @@ Five tries to show the bug in a small venue on the clean profile failed. In the 
 
 ## State
 It is fixed. The test that found it is unchanged.
+
+The limit of 2.4 ms only hid the cause, and is 2 ms again. A member of the sender's own /24 whose route parts at the sender's router is [now taken to be next door](../evidence-for-fair.md). `a_way_that_parts_at_the_senders_own_router_leads_next_door_only_in_its_own_block` replaces the test above.

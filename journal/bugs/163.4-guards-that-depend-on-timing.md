@@ -1,4 +1,4 @@
-# 163.4: Two guards of an unlisted publisher's uplink depend on its probes' timing (open, no test in CI)
+# 163.4: Two guards of an unlisted publisher's uplink depend on its probes' timing (open)
 
 **Found by** CI at da1e4832, where four tests of open venues failed that had passed at 2116d786. All figures are simulated.
 
@@ -15,6 +15,16 @@ The rule now applies only to a sweep that may pause, and all four tests pass unc
 
 We first meant to give the test of 59.1 another seed. The other failures then showed the common cause.
 
+## Other seeds and phases
+The three guards now play other seeds and phases too. At 8faa7a69 each failed on some, and two of them at a listed publisher as well.
+
+| Guard | At 8faa7a69 | Now |
+|---|---|---|
+| No `fair` in the second of two rare pulses | It failed on 6 of 30 seeds for a listed publisher, and on 5 for an unlisted one | It holds on 100 seeds for both |
+| Bursts that have been seen gain nothing | 5 of 46 senders let a neighbour gain up to 11 ms, never under `fair` | Open |
+| Nobody is early half a second after a queue ends | 2 of 8 phases left copies 14.8 ms early | Open |
+
+**The cause of the false `fair`.** The verdict waited for three seconded onsets, as the margin does, and one pulse of 120 ms can make fewer. One seconded onset of over 5 ms now [ends `fair`](../evidence-for-fair.md) for a minute. `one_pulse_ends_fair` plays six of the seeds that failed.
+
 ## State
-It is open. Confining the rule restored the earlier timing, and mended no guard. A real network has no fixed timing, so the first three results must be taken as possible there.
-Why the guards failed was not traced. To see them fail, run those tests of `evencast-sim` at 97ce2ac8.
+The false `fair` is fixed. The other two are open and untraced. `bursts_that_have_been_seen_gain_the_neighbour_nothing_on_any_seed` and `half_a_second_after_such_a_queue_no_peer_is_early_whenever_it_ends` are expected to fail.

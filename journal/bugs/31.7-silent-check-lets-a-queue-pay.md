@@ -46,3 +46,4 @@ But a flood looks like a silent router. In two rehearsed venues with no queue at
 - A queue that begins after the start is fixed.
 - For one that has always stood, a real attempt failed, and no rule can be right. Past silent routers, a queue of 28 ms on the way out draws the very replies of a link of 14 ms each way. The first needs the neighbour's copy 14 ms later than the second does,
   so whatever the sender does, the neighbour is at least 7 ms early in one world or late in the other. A listed anchor that answers pings ends it.
+- The false `fair` is fixed. A listed sender with a neighbour [says `unknown`](../evidence-for-fair.md) until a router near its uplink has once answered. `a_sender_with_a_neighbour_is_not_fair_until_its_uplink_has_once_been_checked` shows it.

@@ -38,3 +38,5 @@ A sender that withheld `fair` for that doubt would never say it. The member's ow
 `a_route_that_shortens_loses_its_credit_at_once` is expected to fail.
 
 Senders now [carry a long route's fall over to the stations that share it](../routes-that-shorten.md). That ended the early reads within 0.65 s among 200 simulated nodes, and 1.6 s among 1,000. Colluders that moved and hid it still read 116 ms early for 28 s.
+
+Much of that wait was a fault, and no limit. Watchers of a site that had moved kept to the calm pace, since only a leak from the listed route counted as proof of a flood. [They now surge](../silent-routes.md), and the slowest forms fell from over two minutes to under 30 s among 60 nodes.

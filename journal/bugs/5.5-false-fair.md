@@ -38,7 +38,7 @@ The judge of the real routers now reads a publisher's margin from its neighbours
 
 ## What is left
 - The joiner and the newly vouched member are still late for those seconds, and are told so.
-- A node says `fair` with up to 5% of its peers unproven, or a fifth late by their own word, since it cannot tell those from liars. `evencast peers` names each. It cannot know of a lie that has worked.
+- A node says `fair` with up to 5% of its peers unproven, or 16% late by their own word, since it cannot tell those from liars. `evencast peers` names each. It cannot know of a lie that has worked.
 
 Copies that the node holds back itself, by a margin or by `max_delay_ms`, [now count apart](../one-claim.md), with no allowance for liars.
 
@@ -46,7 +46,7 @@ Copies that the node holds back itself, by a margin or by `max_delay_ms`, [now c
 `verdicts` in crates/proto/tests/venue, `verdicts` in crates/survey/tests/estimator, and `a_quiet_sender_that_keeps_stalling_is_degraded_for_twenty_seconds` in the node's `overload`.
 
 ## Why a few late peers cannot count
-A member behind a long link that nothing vouches for is late, and so is one behind a filter. A member beside its router can delay its answers, or filter its own probes, and then shows the sender exactly the same. If the first made a node `degraded`, the second could keep every node of the venue so for good, and `fair` would mean nothing. So up to 15% must be allowed for. Those same colluders can make some honest neighbours late as well, which is what the further 5% are for. That figure is a choice.
+A member behind a long link that nothing vouches for is late, and so is one behind a filter. A member beside its router can delay its answers, or filter its own probes, and then shows the sender exactly the same. If the first made a node `degraded`, the second could keep every node of the venue so for good, and `fair` would mean nothing. So up to 15% must be allowed for. A further 5% were once allowed, which was a choice. It is [now 1%](../evidence-for-fair.md), and peers that are late by a lapsed lease get no allowance for liars.
 
 A joiner cannot be credited before it has been timed, or a liar would join anew for each lie.
 

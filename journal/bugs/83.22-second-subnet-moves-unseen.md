@@ -1,4 +1,4 @@
-# 83.22: A second subnet behind one router can move unseen (open)
+# 83.22: A second subnet behind one router can move unseen (open, no test in CI)
 
 A model that read [an earlier account](../../crates/distance/WATCHERS.md) found that it had no number. It was not run again.
 
@@ -19,7 +19,9 @@ A watcher now tells only the first gateway's delay, and goes on asking that one 
 ## What that attempt gave
 It ended the bug. Like any other move, it pays until the look that finds it ([5.1](5.1-lying-pays.md)). Behind a flood, or with no anchor, that also holds for a move from before the start.
 
-## State
-**Open. A real attempt is not in the product.** The last fix above passed its own tests, but [was taken back](../routes-taken-back.md#taken-back-again) with those tests, since the changes that it came with failed three others. `a_second_subnet_of_one_router_cannot_move_behind_a_queue` is expected to fail.
+That attempt [was taken back](../routes-taken-back.md#taken-back-again), since it tipped tests that play one seed. A second, c37df641, audited each subnet's gateway against the watched one. It [was taken back](../large-start.md#built-and-taken-back) too, because its test waited 30 s. A later trial showed that it works, but takes 83 to over 150 s.
 
-A second attempt, c37df641, audited each subnet's gateway against the watched one. That test still failed with the same four senders, even with audits three times as often, so it [was taken back](../large-start.md#built-and-taken-back) too. Why it failed was not traced.
+## State
+**It is fixed where the router has an anchor.** Each subnet is then [a place of its own](../silent-routes.md#every-subnet-is-a-place), and `a_second_subnet_of_one_router_cannot_move_behind_a_queue` passes. Among 40 simulated members the move paid for 13.5 s, and for 14.5 s behind floods.
+
+With no anchor, the audit of c37df641 is back, so such a move should pay for minutes and not for good. That case is open, and was not measured again.

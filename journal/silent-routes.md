@@ -1,0 +1,40 @@
+# Every subnet is watched, and a silent route is asked faster
+
+At 8faa7a69 a hidden move paid for 39 to over 170 s among 60 nodes, and that of a router's second subnet paid for good. Figures are simulated unless they say otherwise. They come from the example `paid` of `evencast-sim`, which sets every credit beside the true route twice a second:
+
+    paid --rate 5 --warm-up 25 --nodes 60 --seconds 45 --seed 21011 --attack hide-shortening:form=FORM:start=1s
+
+The figures for 8faa7a69, and for the options that lost, are from an earlier trial on the same seeds.
+
+## The surge
+
+Only a leak from the *listed* route counted as proof of a flood, and a site that has moved gives none. So its watchers kept to 30 probes a second, while those of an honest flooded site sent 190. Now a watcher surges once a route that had been seen has been silent for 2 s, or a reply has leaked, if the anchor still answers echoes. Only its own probes set that off.
+
+The table gives the last second that paid, with the most probes in a second at any router in brackets. Each is one run.
+
+| Form | 8faa7a69 | The flood's pace | Three times that, chosen | Ten times |
+|---|---|---|---|---|
+| `shorter-for-a-few` | 39 (262) | 20 (294) | 18 (302) | 20 (851) |
+| `anchor-left-unseen` | 66 (252) | 37 (258) | 17 (349) | 12 (819) |
+| `anchor-left-among-decoys` | 119 (303) | 35 (287) | 19.5 (537) | 16 (1,592) |
+| `anchors-left-for-one-router` | 105 (500) | 75 (442) | 22.5 (1,013) | 13 (3,056) |
+| Among decoys, with 250 nodes | Over 120 | | 18 (579) | 14 |
+
+No honest pair was over 0.1 ms late in those runs. The size of the gain is unchanged, and the publisher often says `fair` while it lasts.
+
+**A lease must not shorten with the pace.** The trial counted it in probes, and honest sites behind a flood that leaks 0.2% were then late 23% of the time, against 4%. A surge now gets three times the tries, and no lease is shorter in seconds than before. In one such run of 170 s those sites were never late, though nodes said `fair` for only a tenth of it. Under `silence-town+silence-router+false-watch` on `routed`, 0.08% of honest pairs were late, as before.
+
+**What is left.** The budget is for each lot, so lots that move behind one router add up there, and that grows with the venue. Watchers of different lots do not hear each other. Nor can one budget serve: a finding needs sixteen answers, so 1,200 probes a second through a flood that leaks 1% find at most 22 sites in 30 s. Nothing was run with over 300 nodes, so the aim of 30 s among 1,000 is not shown. A venue of under 40 does not surge.
+
+## Every subnet is a place
+
+| Option | The move of a second subnet pays for | The most probes at a router, among 300 with no attack |
+|---|---|---|
+| 8faa7a69 | For good | 185 |
+| Audit its gateway against the first one's | 83 to over 150 s | |
+| A place for each subnet, each with its own first sample | 13 to 15 s | 344 |
+| A place for each, and the first one's gateway caps them all. Chosen | 13.5 s, and 14.5 s behind floods | 214 |
+
+The second option remains for routers with no anchor, where a place for each subnet sent one router 1,162 probes a second. In the chosen one, the other subnets get no turn in a start unless something casts doubt on them, and all of a router's subnets share its budget for audits and knocks. We put the rise to 214 down to the watchers' own looks, but did not trace it. All 300 said `fair` after 13 s, where they had taken 11.
+
+Four more ways past the watchers were closed with this: [182.4](bugs/182.4-site-behind-own-anchor-is-exempt.md), [182.5](bugs/182.5-new-hop-as-far-as-the-anchor.md), [182.6](bugs/182.6-findings-are-forgotten.md) and [182.7](bugs/182.7-joiner-is-credited-unseen.md).
