@@ -63,6 +63,10 @@ impl Census {
         self.repeats >= TO_TAKE_A_CENSUS
     }
 
+    pub fn is_ample(&self) -> bool {
+        self.repeats >= 4 * TO_TAKE_A_CENSUS
+    }
+
     pub fn count(&mut self, before: &Gauge, sample: Micros, shift: Shift, after: &Gauge) {
         if let Shift::From(_) = shift {
             self.deviant = self.deviant.saturating_sub(before.run.into());

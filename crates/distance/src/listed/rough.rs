@@ -9,8 +9,9 @@ use super::places::Place;
 use super::standing::Progress;
 use crate::Micros;
 
-/// One sample in twenty scatters further than twenty others have, but hardly any does twice as far.
-const SCATTERS: i32 = 2;
+/// Hardly any sample scatters twice as far as eighty others have. The first twenty show a quarter as much, so until the
+/// census is ample the margin is four times that.
+const SCATTERS: [i32; 2] = [8, 2];
 
 impl Listed {
     /// A sample has differed by this much from the least before it. True if that lowers the rough credits.
@@ -34,6 +35,7 @@ impl Listed {
             return None;
         }
         let evidence = self.heed_finding(place, self.evidence(place, station)?);
-        Some((credit(evidence) - (self.scatter + Micros::NOISE) * SCATTERS).max(Micros::ZERO))
+        let margin = (self.scatter + Micros::NOISE) * SCATTERS[usize::from(self.census.is_ample())];
+        Some((credit(evidence) - margin).max(Micros::ZERO))
     }
 }

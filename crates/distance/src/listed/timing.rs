@@ -469,7 +469,8 @@ impl Listed {
             Shift::From(old) => self.handle_shift(key, old, rtt),
         }
         let has_scattered = !before.is_borne_out() && self.count_scatter((rtt - before.floor).abs());
-        if self.census.conclusion() == census.conclusion() && !has_scattered {
+        let is_surer = !self.pace.is_small() && self.census.is_ample() && !census.is_ample();
+        if self.census.conclusion() == census.conclusion() && !has_scattered && !is_surer {
             self.review_station(key);
         } else {
             self.review_all();
@@ -519,7 +520,8 @@ impl Listed {
         let place = self.place(key);
         place.is_hastened &= !is_hastened;
         place.turns = place.turns.wrapping_add(1);
-        let (is_mute, is_asked) = (place.misses > 1, place.misses < DEAF_AFTER || place.turns % 4 == 0);
+        let (is_mute, is_asked) =
+            (place.misses > 1, place.misses < DEAF_AFTER || place.turns.is_multiple_of(4));
         if is_asked {
             let query = probe_of(key, place.by_echo, self.rng.random());
             self.send(query, Task::Gateway(key));
