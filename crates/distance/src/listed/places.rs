@@ -183,6 +183,10 @@ impl Place {
         self.anchor().map_or(last_link, |anchor| Micros::there_and_back(anchor.length))
     }
 
+    pub fn length_before_last_link(&self) -> Micros {
+        (self.length() - self.facts.last_link).max(Micros::ZERO)
+    }
+
     /// Its last link is long, and nothing shows that this host's way crosses it. One that enters a border router from
     /// inside its site does not, and a tenant that answers late would gain the whole link.
     pub fn has_unseen_link(&self) -> bool {

@@ -29,6 +29,9 @@ pub const WATCH: [f64; 2] = [30.0, 190.0];
 pub const WATCH_IF_TINY: [f64; 2] = [60.0, 270.0];
 /// All pools together, even then. In a large venue, the watchers get what timing and checks leave of this.
 pub const WHOLE: f64 = 300.0;
-/// While the routes through an anchor that answers echoes end in silence, its watchers press on this many times as fast as
-/// the pool for a flood allows. journal/silent-routes.md has what other factors gain and cost.
-pub const SURGE: f64 = 3.0;
+/// The watchers' pool while the routes through an anchor that answers echoes end in silence. journal/silent-routes.md has
+/// what other sizes gain and cost.
+pub const SURGE: f64 = 570.0;
+/// The same for first sights, of which a cold start needs one for every subnet of the lot. With all other pools, that is
+/// under 1,200.
+pub const SURGE_AT_FIRST_SIGHT: f64 = 1100.0;

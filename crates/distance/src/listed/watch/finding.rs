@@ -188,8 +188,8 @@ impl Listed {
             return evidence;
         }
         let is_hop_timed = place.finding.hop().is_some_and(|hop| self.stations[&hop].gauge.is_some());
-        let cap =
-            evidence.cap.into_iter().chain(place.cap_by_delay(&self.census).filter(|_| !is_hop_timed)).min();
+        let by_delay = place.cap_by_delay(&self.census).filter(|_| !is_hop_timed);
+        let cap = evidence.cap.into_iter().chain(by_delay.map(|it| it + self.silent_detour(place))).min();
         if place.anchor().is_none() {
             return Evidence { cap, ..evidence };
         }
@@ -199,6 +199,16 @@ impl Listed {
         }
         let found = self.found_distance(place, evidence).map(|it| it - evidence.length);
         Evidence { router: found.map_or(evidence.router, |it| it.min(evidence.router)), cap, ..evidence }
+    }
+
+    /// Watchers count the silent routers before an anchor as delay. A route from behind that anchor passes none of them.
+    fn silent_detour(&self, place: &Place) -> Micros {
+        match place.finding.shortfall().filter(|_| place.anchor().is_some() && !place.finding.is_adrift()) {
+            Some((nearer, Shown::Lapsed)) if self.local_length(place).is_some() => {
+                (nearer - place.length_before_last_link()).max(Micros::ZERO)
+            }
+            _ => Micros::ZERO,
+        }
     }
 
     /// What a shortfall leaves of the round trip to the place.
@@ -215,7 +225,10 @@ impl Listed {
             return by_hop.or(Some(least));
         }
         let by_figure = || match place.finding.nearer()? {
-            nearer if is_local => Some((evidence.router + evidence.length - nearer).max(least)),
+            // The rest of the shortfall lies before the anchor.
+            nearer if is_local => Some(
+                (evidence.router + evidence.length - nearer.min(place.length_before_last_link())).max(least),
+            ),
             nearer => Some(timed(place.anchor()?.address)? - place.facts.slow_hop + evidence.length - nearer),
         };
         // The hop has had few samples, so where the two agree the lower is the better.

@@ -15,7 +15,7 @@ use super::line::FRONT;
 use super::{Errand, Job, Site, control_addresses};
 use crate::Ttl;
 use crate::listed::places::Key;
-use crate::listed::pools::SURGE;
+use crate::listed::pools::{SURGE, WATCH};
 use crate::listed::{Listed, PATIENCE, Task};
 use crate::probe::{Heard, Query};
 
@@ -90,7 +90,7 @@ impl Listed {
     fn knock(&mut self, at: (usize, usize), in_line: usize) {
         let knock = self.watch.duties[at.0].sites[at.1].knock.as_ref();
         let is_silent = knock.is_some_and(|it| it.silences >= LEAK_AFTER);
-        let (now, crew) = (self.now, self.crew_at_router(at, if is_silent { SURGE } else { 1.0 }));
+        let (now, crew) = (self.now, self.crew_at_router(at, if is_silent { SURGE / WATCH[1] } else { 1.0 }));
         let Site { key, knock: Some(knock), desk, sighted_at, .. } = &mut self.watch.duties[at.0].sites[at.1]
         else {
             unreachable!("only a knock can be due")

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use evencast_types::{Instant, NodeId};
 
-use crate::listed::pools::SURGE;
+use crate::listed::pools::{SURGE, SURGE_AT_FIRST_SIGHT};
 use crate::probe::BETWEEN_TRIES;
 
 /// A flood that lets one probe in a hundred through stops this many of theirs in a row once in 23,000 times.
@@ -112,9 +112,10 @@ impl Lane {
         self.hushed_until = now + HUSH_LASTS;
     }
 
-    /// Only what this watcher has met itself counts, so nobody's word brings a surge on a router.
+    /// Only silence that this watcher meets itself counts, so nobody's word brings a surge on a router. The front of a line
+    /// stops at its first answer.
     fn surges(&self, now: Instant, crew: Crew) -> bool {
-        crew.may_surge && (self.has_leaked(now) || now < self.hushed_until)
+        crew.may_surge && (self.has_leaked(now) || now < self.hushed_until || crew.is_front)
     }
 
     /// The pool for pressing on. It grows with the square of the watchers that tell of leaks, so that a few liars
@@ -134,8 +135,10 @@ impl Lane {
             (false, true) => (1.0 - LINES_PART, &mut self.free_at),
             (false, false) => (1.0, &mut self.free_at),
         };
+        let surge = if crew.is_front { SURGE_AT_FIRST_SIGHT } else { SURGE };
         let gap = Duration::from_secs_f64(crew.seats as f64 / (pool * crew.share * part) * jitter);
-        *free_at = now.max(*free_at) + if surges { gap.div_f64(SURGE).max(BETWEEN_TRIES) } else { gap };
+        *free_at = now.max(*free_at)
+            + if surges { gap.div_f64(surge / crew.pools[1]).max(BETWEEN_TRIES) } else { gap };
     }
 
     /// Books one at the full pace of a flood, for a question that needs only a few dozen.
@@ -179,7 +182,7 @@ impl Lane {
         }
         // A lease takes as long at any pace, so false word of a leak does not stretch it.
         let pace = self.pool(now, crew, &self.leaks) / crew.pools[1];
-        let pace = if self.surges(now, crew) { pace * SURGE } else { pace };
+        let pace = if self.surges(now, crew) { pace * SURGE / crew.pools[1] } else { pace };
         f64::from(own) / FLOOD_LEASES[usize::from(crew.has_quorum)] / pace
     }
 

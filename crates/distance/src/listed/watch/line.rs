@@ -3,6 +3,7 @@
 //! A lot's watchers hear each other, so each knows the *line* of every site: those that have yet to see it, by rank. Only the
 //! front of a line presses on, at the pace that the whole lot would otherwise share.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use evencast_types::Instant;
@@ -15,8 +16,8 @@ use crate::listed::{Listed, PATIENCE};
 
 /// With 15% colluding, those that never look fill so long a front for one site in a thousand. A longer one wastes answers.
 pub(super) const FRONT: usize = 7;
-/// So many sites' fronts hold about two thirds of the watchers.
-const SITES_ABREAST: usize = 4;
+/// A look waits for several round trips before it can press on, so fewer sites than this leave much of a surge unused.
+const SITES_ABREAST: usize = 16;
 /// The other watchers hear of a sight at once. Every sender has heard of it after this long.
 const SIGHT_TRAVELS: Duration = Duration::from_secs(20);
 
@@ -64,7 +65,11 @@ impl Listed {
         let tally = &self.watch.lots[&duty.lot].tally;
         let is_in_line = |it: &(usize, &Site)| it.1.sighted_at.is_none() && now >= it.1.joins_line_at;
         let mut sites: SmallVec<[_; 16]> = duty.sites.iter().enumerate().filter(is_in_line).collect();
-        sites.sort_by_cached_key(|(_, site)| (-tally.on(&self.places[&site.key].members).lead(), site.key));
+        // A sight costs as much at any site, so those with the most members come first.
+        sites.sort_by_cached_key(|(_, site)| {
+            let members = &self.places[&site.key].members;
+            (-tally.on(members).lead(), Reverse(members.len()), site.key)
+        });
         let (mut all, mut own) = (0, None);
         for (index, site) in sites.into_iter().take(SITES_ABREAST) {
             let (seats, place) = self.front(duty, site);
