@@ -24,6 +24,16 @@ A brief cannot be checked in full until it has been expanded, and a liar can cop
 
 A transfer counts the pieces that it has asked for, and takes no others, but for the first window of a feed's brief. The result of the certificate's check goes with the entry, so signatures are still verified once.
 
+## Measured
+
+On real daemons on a busy machine, one run each, with the testers' scripts:
+
+| One false member | 0.5.0, by the tester | Now |
+|---|---|---|
+| Sends an entry of 32 MiB | Memory rose by 1,068 MiB | By 5 MiB |
+| Sends briefs of 6 MB | The median confirmation took 23 s | None of 600 took over 5 s |
+| Asks 300 times a second for an entry of 34 MB (186.2) | 197 of 200 orders were not confirmed | The longest took 0.12 s |
+
 ## What is left
 
 - An honest entry whose blocks alone take over 32 MiB, about 600,000 batches under one certificate, cannot be fetched. A full proposal has 16,384 rows.

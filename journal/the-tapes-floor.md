@@ -19,6 +19,7 @@ A block is young for 90 s after this node has stored it, and no young block is r
 
 - **A start.** Taking every file for young would stop a tape that lives at its share of a small disk for 90 s at each start. Going by the wall clock would count the time in which the node was down, and nobody could read. So a file's age is how long before the newest file it was written. That needs no new file, and works on the folders of 0.5.0. Two starts in quick succession count the earlier downtime.
 - **Members that leap.** In the tester's runs, members fell over 1,000 blocks behind, leapt, and fetched the backlog as old blocks. Their readers need those as long, so patches are young too. A long history could then crowd out new blocks, so fetching pauses while young files take half of the tape's room.
+- **A new disk** fetches the last 1,800 blocks whatever its retention, since a retry needs them (74.9).
 - **Segments** are an eighth of the young bytes, if that is more than the retention. Otherwise the smallest retention would make a file for each 32 KiB.
 - **An idle tape** retires once a second, and not only when a segment begins, so it shrinks when a burst has aged.
 

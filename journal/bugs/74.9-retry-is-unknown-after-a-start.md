@@ -1,4 +1,4 @@
-# 74.9: after a start or a lost disk, a retry is unknown if its block has left the tape (open, no test in CI)
+# 74.9: after a start or a lost disk, a retry is unknown if its block has left the tape
 
 The developer, a model, saw this while fixing [74.2](74.2-retries-get-no-outcome.md).
 
@@ -32,12 +32,13 @@ So the floor worked where the disk had room. The trial was not kept, because it 
 
 A model that audited the promises of 8faa7a69 reopened it, since a floor with a cap was untried. [The tape now has that floor](../the-tapes-floor.md), and waits at its cap. So every node keeps a block for 90 s, which is as long as a retry is promised its number. A new disk that fetches the whole tape now tells the outcome.
 
-## State
+## A new disk that leaps
 
-It is open where the new disk leaps, as it does in any venue of over 1,000 blocks. It then fetches older blocks only until it holds three quarters of its tape's size, though its peers have more. So the bug still takes a tape whose size is under about 90 s of the flow, and the answer is an honest `unknown`.
+It stayed open where the new disk leaps, as it does in any venue of over 1,000 blocks. It then fetched older blocks only until it held three quarters of its tape's size, though its peers had more.
 
 The developer, a model, nearly closed it. Two cases passed, with retries 5 and 65 s after the quotes, but both had the quotes at the tape's start. It failed once the tape was a minute long before the quotes.
 
-An untried fix is for `Archive::wanted` to take in the last 90 s of blocks too, until the node has first had to retire one.
+After a leap, a node now also awaits the last 1,800 blocks, which are at least 90 s, and each until it has retired it. They are young, so they may outgrow its retention up to a quarter of the disk. Ending that search at the first retirement, as was proposed, would be too soon, since the new disk's empty first segment goes first. Only seeking them was not enough either: one retry of three on real daemons was still told `unknown`, since a block that is not awaited counts as too old meanwhile.
 
-`tests/open_bugs/record_finds/retry-is-unknown-after-a-lost-disk.py` shows it. With a long tape, the bug showed in 2 of 5 runs on a busy machine. The cause above was read, and why the other three passed is not traced. Its control is the short tape, which fails on 8faa7a69.
+`a_new_disk_fetches_the_young_blocks_though_they_outgrow_its_retention`, in `crates/replica/tests/replicas/floor.rs`, fails without it.
+On real daemons, the script that had shown it passed in the six of eight runs that got through their set-up on a busy machine. It is deleted.

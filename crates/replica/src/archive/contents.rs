@@ -64,6 +64,8 @@ pub(super) struct Contents {
     pub is_for_good: bool,
     /// The node has leapt over these blocks. Readers wait for those that it still lacks.
     pub leapt: Range<u64>,
+    /// Those from this one on may be young at its peers, and are awaited even if no file here begins so early.
+    pub young_from: Option<u64>,
     /// It leapt over these, and no peer had them. Readers are told that they are too old, and not that they are damaged.
     pub gone: Ranges,
     /// The first block that only peers may have as yet.
@@ -115,7 +117,8 @@ impl Contents {
     }
 
     pub fn awaited(&self) -> Ranges {
-        Ranges::from(self.leapt.start.max(self.floor())..self.leapt.end.min(self.next())).without(&self.held)
+        let first = self.floor().min(self.young_from.unwrap_or(u64::MAX));
+        Ranges::from(self.leapt.start.max(first)..self.leapt.end.min(self.next())).without(&self.held)
     }
 
     pub fn index(&self, name: Name) -> Option<&Index> {

@@ -27,7 +27,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use evencast_durable::{DurableFile, has_lost_name, is_full, make_folder, read_around_errors, rename};
-use evencast_tape::Ledger;
+use evencast_tape::{Ledger, slot};
 use evencast_types::{Instant, Roster};
 
 use crate::ranges::Ranges;
@@ -153,6 +153,8 @@ impl Archive {
         let (mut missing, next) = (self.reader.missing(), self.reader.lock().next());
         missing.push(next..ledger.blocks());
         self.note(missing);
+        let young_blocks = self.least_age.div_duration_f64(slot::LENGTH) as u64;
+        self.reader.lock().young_from = Some(ledger.blocks().saturating_sub(young_blocks));
         match self.begin_segment(ledger) {
             Err(error) if is_full(&error) && fs::remove_file(self.reader.dir.join(SPARE)).is_ok() => {
                 let begun = self.begin_segment(ledger);

@@ -120,7 +120,7 @@ impl Archive {
     /// True if it is still larger, and only because its oldest blocks are young.
     pub(super) fn retire(&mut self, most_bytes: u64) -> io::Result<bool> {
         loop {
-            let contents = self.reader.lock();
+            let mut contents = self.reader.lock();
             self.young_bytes =
                 contents.files.values().filter(|it| self.is_young(it)).map(|it| it.bytes).sum();
             let Some(names) = oldest_files(&contents).filter(|_| contents.bytes > most_bytes) else {
@@ -130,6 +130,8 @@ impl Archive {
                 return Ok(true);
             }
             self.crowded_bytes = contents.bytes.min(self.allowed_bytes());
+            let end = contents.files[&names[0]].held.end();
+            contents.young_from = contents.young_from.map(|it| it.max(end));
             drop(contents);
             self.remove(&names)?;
         }

@@ -102,3 +102,23 @@ fn a_member_that_leaps_over_the_backlog_keeps_it_for_its_readers() {
     assert!(venue.nodes[2].replica.as_mut().unwrap().take_jump());
     venue.assert_all_whole();
 }
+
+/// 74.9. A retry there needs the block of its first attempt.
+#[test]
+fn a_new_disk_fetches_the_young_blocks_though_they_outgrow_its_retention() {
+    let mut venue = venue(3);
+    (venue.nodes[2].replica, venue.nodes[2].has_stream, venue.orders_per_block) = (None, false, 0);
+    fs::remove_dir_all(venue.path(2)).unwrap();
+    venue.run(150 * SECOND);
+    let first = venue.blocks.len() as u64;
+    venue.orders_per_block = 30;
+    venue.run(20 * SECOND);
+    venue.orders_per_block = 0;
+    assert!(venue.nodes[0].reader.numbers().start > 0);
+    venue.start(2);
+    for _ in 0..400 {
+        venue.run(SECOND / 20);
+        assert!(matches!(venue.nodes[2].reader.entry(first), Ok(_) | Err(ReadError::NotYet)));
+    }
+    assert!(venue.nodes[2].reader.entry(first).is_ok());
+}
