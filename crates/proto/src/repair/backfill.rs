@@ -126,6 +126,8 @@ struct Round {
 pub(crate) struct Backfill {
     holes: BTreeMap<NodeId, Filling>,
     excused: BTreeMap<NodeId, Excused>,
+    /// Of each chain whose hole has closed or changed, until when they are kept. A replay meets one hole after another.
+    turns: BTreeMap<NodeId, (Instant, Turns)>,
     due: Instant,
     polls: Pace,
 }
@@ -258,7 +260,11 @@ impl Backfill {
         let is_away = streams.present_since.is_none() || !self.holes.is_empty() && now > self.due + PAUSE;
         self.due = now + LOOK_EVERY;
         self.excused.retain(|_, it| now < it.until);
+        self.turns.retain(|_, (until, _)| now < *until);
         let mut known = std::mem::take(&mut self.holes);
+        for (&publisher, filling) in &mut known {
+            self.turns.insert(publisher, (now + EXCUSED_FOR, std::mem::take(&mut filling.turns)));
+        }
         for hole in store.holes() {
             let same = known.remove(&hole.publisher).filter(|it| it.hole == hole);
             let mut filling = same.unwrap_or_else(|| {
@@ -269,6 +275,7 @@ impl Backfill {
                     excused.filter(|it| !hole.is_damage && it.from <= hole.after).cloned(),
                 )
             });
+            filling.turns = self.turns.remove(&hole.publisher).unwrap_or_default().1;
             if is_away {
                 (filling.away_at, filling.excused) = (now, None);
             }

@@ -120,3 +120,22 @@ fn a_replay_takes_batches_for_which_no_peer_has_a_good_signature() {
     let [whole, fetched] = replay(Source::Spoils, &[0, 1, 2, 3, FALSE]);
     assert!(fetched.iter().map(Batch::hash).eq(whole.iter().map(Batch::hash)) && fetched != whole);
 }
+
+#[test]
+fn a_source_that_drips_gets_no_new_turn_at_each_hole_of_a_replay() {
+    let mut net = venue(1);
+    net.publish(0, 1000, 10, ms(3));
+    net.run(ms(1000));
+    let (whole, began) = (chain(&mut net, 0), net.now);
+    net.core(READER).store_mut().retain_last(1);
+    net.core(FALSE).set_conduct(Box::new(Source::Drips(None)));
+    for part in whole[..1000].chunks(100) {
+        let (after, last) = (part[0].header().previous.end, part[99].receipt().place());
+        net.core(READER).store_mut().asked = Some(Hole { publisher: id(0), after, last, is_damage: false });
+        while net.core(READER).store().asked.is_some() {
+            assert!(net.now - began < ms(10_000), "it has come to {after:?}");
+            net.run(ms(10));
+        }
+    }
+    assert!(chain(&mut net, READER) == whole);
+}
