@@ -18,3 +18,5 @@ Two testers, both models, found these at 8faa7a69 on real daemons.
 **What is left.** A member's datagrams are still opened before they are dropped, and share the kernel's buffer with the votes. That is a flood, as in [2.17](2.17-members-can-overload.md).
 
 **Tests.** `testbed/clerks/tests/false_notes` bounds a clerk's work and heap under twelve kinds of false note, and shares its code with the fuzz target `clerk`. `floods_leave_room_for_another_clerks_notes` and `a_flood_of_notices_costs_only_its_publisher_and_not_after_the_time_is_set_back` have the rest.
+
+On real daemons, the empty pieces then left the median confirmation at 108 ms, against 104 ms before them, at 6,000 notes a second. The short reports left it at 102 ms, where the same false clerk took the release from 100 to 776 ms. The fuzz target compiles, but has not been run.

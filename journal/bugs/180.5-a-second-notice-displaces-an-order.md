@@ -9,3 +9,5 @@ A tester, a model, found it at 8faa7a69 on real daemons.
 **Fix.** A desk keeps one record for each instant and seal, of whether a notice came in time and when the batch came. So neither their order nor their number matters. The records no longer stay for 2 s, but only while a rival of theirs has yet to be reported.
 
 **Test.** `a_notice_counts_once_whenever_its_copies_are_read` tries each order.
+
+The tester's script passes with the fix, and so does its control. The release displaced 23 of 60 in the same hour.

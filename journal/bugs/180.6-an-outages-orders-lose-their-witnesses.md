@@ -15,3 +15,5 @@ A tester, a model, found it at 8faa7a69, with seven real clerks and 8,000 batche
 **What it costs.** A false clerk can make a leader wait twice in a term, and no longer once. Colluders who give one honest clerk many timely batches can have 16 times as many stuffed rows in a proposal.
 
 **Tests.** `so_do_those_of_a_busy_venue_whose_witnesses_lose_a_few_datagrams`, with the real engine, where 14,349 of 15,934 batches were late without the fix, and `no_report_is_dropped_as_an_outlier_if_a_slots_orders_need_its_word`.
+
+**The fix has not been shown on real daemons.** The tester's script needs five free cores, and the machine had none. Its set-up failed in five runs of six. In the other, the benchmark itself was up to 1.7 s late, the clerks dropped tens of thousands of datagrams, and 91% of all orders were displaced, among them all of the outage's. That run says nothing either way.
