@@ -1,0 +1,1 @@
+../../cases/routers.py
