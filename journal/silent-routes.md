@@ -24,7 +24,7 @@ No honest pair was over 0.1 ms late in those runs. The size of the gain is uncha
 
 **A lease must not shorten with the pace.** The trial counted it in probes, and honest sites behind a flood that leaks 0.2% were then late 23% of the time, against 4%. A surge now gets three times the tries, and no lease is shorter in seconds than before. In one such run of 170 s those sites were never late, though nodes said `fair` for only a tenth of it. Under `silence-town+silence-router+false-watch` on `routed`, 0.08% of honest pairs were late, as before.
 
-**A flooded start has more sites to see**, now that each subnet is one. At three times the flood's pool, and only after a watcher's own first leak, `flooded_sites_are_seen_in_half_a_minute_and_within_the_budget` left 18 peers without credit, where 5 are allowed. So the front of a line surges from its first try, and the surge is 570 probes a second whatever timing takes. That still left 15, since a sight needs five answers or more and 30 s gave about 130. Four fifths of 1,000 for the front left 9. Four fifths of 1,100, with the sites that have the most members first, left 7 and sent hardly more probes. We guessed that a router's subnets, which had the same wardens, met the limit of 90 probes a second for one watcher. But wardens of their own also left 7. Taking eight sites at a time in place of four then left 2, and sixteen left none, with at most 962 probes in a second. All these changes stay. They were tried on that test's own three seeds, and not on others. The table's row for 250 nodes, and the figures for 300 below, are from before that change.
+**A flooded start has more sites to see**, now that each subnet is one. At three times the flood's pool, and only after a watcher's own first leak, `flooded_sites_are_seen_in_half_a_minute_and_within_the_budget` left 18 peers without credit, where 5 are allowed. So the front of a line surges from its first try, and the surge is 570 probes a second whatever timing takes. That still left 15, since a sight needs five answers or more and 30 s gave about 130. Four fifths of 1,000 for the front left 9. Four fifths of 1,100, with the sites that have the most members first, left 7 and sent hardly more probes. We guessed that a router's subnets, which had the same wardens, met the limit of 90 probes a second for one watcher. But wardens of their own also left 7. Taking eight sites at a time in place of four then left 2, and sixteen left none, with at most 962 probes in a second. All these changes stay. They were tried on that test's own three seeds, and not on others. Every figure of `paid` here is from before those changes.
 
 **What is left.** The budget is for each lot, so lots that move behind one router add up there, and that grows with the venue. Watchers of different lots do not hear each other. Nor can one budget serve: a finding needs sixteen answers, so 1,200 probes a second through a flood that leaks 1% find at most 22 sites in 30 s. Nothing was run with over 300 nodes, so the aim of 30 s among 1,000 is not shown. A venue of under 40 does not surge.
 
@@ -40,3 +40,20 @@ No honest pair was over 0.1 ms late in those runs. The size of the gain is uncha
 The second option remains for routers with no anchor, where a place for each subnet sent one router 1,162 probes a second. In the chosen one, the other subnets get no turn in a start unless something casts doubt on them, and all of a router's subnets share its budget for audits and knocks. We put the rise to 214 down to the watchers' own looks, but did not trace it. All 300 said `fair` after 13 s, where they had taken 11.
 
 Four more ways past the watchers were closed with this: [182.4](bugs/182.4-site-behind-own-anchor-is-exempt.md), [182.5](bugs/182.5-new-hop-as-far-as-the-anchor.md), [182.6](bugs/182.6-findings-are-forgotten.md) and [182.7](bugs/182.7-joiner-is-credited-unseen.md).
+
+## On real routers
+
+    evencast routers run --seed 18201-18232 --members 8 --facts listed --busy --jobs 5
+
+**This check has not been passed, and must be repeated on a quiet machine.** Other work overloaded the machine during the runs of the new code, which was also a debug build. It lacked only the last change to first sights, which no venue of eight uses.
+
+| Build | Fair | The others |
+|---|---|---|
+| 8faa7a69, with four jobs | 31 of 32 | On seed 18207 a liar gained 530 us |
+| New, stopped early for the load | 2 of the first 5 that were read | 18201 to 18203 had missing, late or early copies. It also lacked the mend of 182.4's first form |
+| New | 22 of 32 | In all ten, the rig's wires were behind on 21 to 98% of frames. 18212, 18214 and 18217 never started. In 18215, 18219 and 18229 some members read nothing. Liars gained 530, 670 and 1,376 us on 18207, 18221 and 18222, and an honest member was 526 us late on 18202 and 3.1 ms late on 18207 |
+| New, again for those that had failed, and stopped after four | 18214 | 18202, 18207 and 18212 failed again, with the wires behind on 64 to 96% of frames |
+
+Rehearsed in virtual time, the same 32 shapes give the same result before and after: every venue starts, and the only miss in timing is a gain of 516 us on seed 18207.
+
+Of the tester's scripts on real daemons, that of [182.8](bugs/182.8-saved-route-is-believed.md) passed with its control. Those of 182.4 and 182.7 failed in their set-up in all four tries, since the loaded venue never settled, and so showed nothing. The control of 182.4 passed once. Those two fixes, 182.5 and 182.6 rest on unit tests that fail without them.
