@@ -56,4 +56,4 @@ Four more ways past the watchers were closed with this: [182.4](bugs/182.4-site-
 
 Rehearsed in virtual time, the same 32 shapes give the same result before and after: every venue starts, and the only miss in timing is a gain of 516 us on seed 18207.
 
-Of the tester's scripts on real daemons, that of [182.8](bugs/182.8-saved-route-is-believed.md) passed with its control. Those of 182.4 and 182.7 failed in their set-up in all four tries, since the loaded venue never settled, and so showed nothing. The control of 182.4 passed once. Those two fixes, 182.5 and 182.6 rest on unit tests that fail without them.
+Of the tester's scripts on real daemons, that of [182.8](bugs/182.8-saved-route-is-believed.md) passed with its control. Those of 182.4 and 182.7 failed in their set-up in four tries, since the loaded venue never settled. Both passed in a fifth, on quieter cores. The control of 182.4 passed once, and that of 182.7 never got past its set-up. The fixes of 182.5 and 182.6 rest on unit tests that fail without them.
