@@ -6,7 +6,7 @@ Six faults ([183.1](bugs/183.1-small-bookmark-fills-the-nodes-memory.md) to [183
 
 1. **No step costs more than its input.** A mark is kept with its number, and nothing is padded. Pieces stay in sequence, so an abandonment takes from the end. Whether turns stand is asked of ranges, and not of each order. The limit of 5 s on reading is deleted, since it bounded nothing and could refuse an honest bookmark on a busy host.
 2. **Each firm has one budget**, of 4,096, at one for a hole in a writer's turns and four for a writer. It is the same in Rust and Python. Past it, the firm keeps its 512 last writers and its highest holes. A publisher keeps 4,096 superseded pieces.
-3. **Each token pays.** The pool serves the token that has had least of its time. A token's large bookmarks hold one thread, and all tokens' hold half. Past 32 MiB of bookmarks on their way, one goes on and the rest are left unread. Past 256 MiB of cursors they all wait, and past 512 MiB the large ones are ended as `full`, since cursors grow after they are let in.
+3. **Each token pays.** The pool serves the token that has had least of its time. A token's large bookmarks hold one thread, and all tokens' hold half. Past 32 MiB of bookmarks on their way, one goes on and the rest are left unread. That one is ended if it stalls for 5 s, which we first forgot ([193.6](bugs/193.6-a-paused-upload-stops-other-bookmarks.md)). Past 256 MiB of cursors they all wait, and past 512 MiB the large ones are ended as `full`, since cursors grow after they are let in.
 
 ## How a bookmark always fits
 

@@ -2,16 +2,21 @@
 //! its share waits, and the others do not. See `journal/bounded-cursors.md`.
 
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
 use crate::access::Sender;
+use crate::server::TICK;
 use crate::shared::lock;
 
 /// A bookmark of up to this size never waits.
 pub const SMALL_BOOKMARK_BYTES: usize = 64 << 10;
 /// Past this, only one of a token's bookmarks goes on arriving.
 const ARRIVING_BYTES: usize = 32 << 20;
+/// The others wait for that one, so it is ended unless it sends [`LEAD_STEP_BYTES`] more within each such time.
+const LEAD_STEP_LIMIT: Duration = Duration::from_secs(5);
+const LEAD_STEP_BYTES: usize = 64 << 10;
 /// Past this, a token's bookmarks wait until its cursors have shrunk, or their connections have ended.
 const KEPT_BYTES: usize = 256 << 20;
 /// Cursors also grow after they have been let in. Past this, those that are not small are ended.
@@ -33,7 +38,11 @@ pub struct Budgets(FxHashMap<Option<Sender>, Arc<Mutex<Held>>>);
 
 impl Budgets {
     pub fn charge(&mut self, sender: Option<Sender>) -> Charge {
-        Charge { all: Arc::clone(self.0.entry(sender).or_default()), own: Held::default() }
+        Charge {
+            all: Arc::clone(self.0.entry(sender).or_default()),
+            own: Held::default(),
+            step: Step::default(),
+        }
     }
 }
 
@@ -41,6 +50,15 @@ impl Budgets {
 pub struct Charge {
     all: Arc<Mutex<Held>>,
     own: Held,
+    step: Step,
+}
+
+/// A leader's progress towards its next [`LEAD_STEP_BYTES`].
+#[derive(Default)]
+struct Step {
+    bytes: usize,
+    /// It counts ticks, so that a pause of this process is not taken for the client's.
+    age: Duration,
 }
 
 impl Charge {
@@ -63,6 +81,22 @@ impl Charge {
             let all = lock(&self.all);
             all.kept > KEPT_BYTES || all.arriving > ARRIVING_BYTES
         }
+    }
+
+    /// Counts bytes from the socket, since one piece of a bookmark can take long on a slow link.
+    pub fn handle_read(&mut self, bytes: usize) {
+        self.step.bytes += bytes;
+        if self.step.bytes >= LEAD_STEP_BYTES {
+            self.step = Step::default();
+        }
+    }
+
+    /// Call it at each tick at which the node awaits more of the bookmark. True once the connection must end.
+    pub fn handle_tick(&mut self) -> bool {
+        if self.own.leads {
+            self.step.age += TICK;
+        }
+        self.step.age > LEAD_STEP_LIMIT
     }
 
     /// Its bookmark has been read or dropped, and this much is kept for it now.
@@ -108,4 +142,27 @@ fn a_token_over_its_share_waits_alone_and_one_of_its_bookmarks_always_goes_on() 
     assert_eq!([&first, &small, &other].map(Charge::must_end), [true, false, false]);
     drop(first);
     assert!(!waits(&mut second));
+}
+
+#[test]
+fn only_a_leader_that_stops_or_drips_is_ended() {
+    let ticks = LEAD_STEP_LIMIT.div_duration_f32(TICK) as usize;
+    let ends_at = |charge: &mut Charge, bytes_per_tick| {
+        charge.try_to_lead();
+        (0..10 * ticks).find(|_| {
+            charge.handle_read(bytes_per_tick);
+            charge.handle_tick()
+        })
+    };
+    for (bytes_per_tick, end) in [(0, Some(ticks)), (100, Some(ticks)), (LEAD_STEP_BYTES / ticks + 1, None)] {
+        let mut budgets = Budgets::default();
+        let [mut leader, mut next] = [None; 2].map(|token| budgets.charge(token));
+        leader.add_arriving(ARRIVING_BYTES);
+        assert_eq!(ends_at(&mut leader, 0), None, "it holds up nobody yet");
+        next.add_arriving(ARRIVING_BYTES + 1);
+        assert_eq!(ends_at(&mut leader, bytes_per_tick), end);
+        assert_eq!(ends_at(&mut next, 0), None, "it is left unread");
+        drop(leader);
+        assert_eq!(ends_at(&mut next, 0), Some(ticks), "its time begins with its lead");
+    }
 }

@@ -384,6 +384,7 @@ impl Connection {
                 if self.is_writer() {
                     self.tell_settled_firm(context);
                 }
+                self.tick_bookmark(context);
                 self.tick_tape();
                 self.tick_subscription(context);
                 if self.blocked_since.is_some_and(|at| now - at > SLOW_READER_LIMIT) {
@@ -444,6 +445,9 @@ impl Connection {
             self.input = Input::Ended;
         } else if count < scratch.len() && self.input == Input::Ready {
             self.input = Input::Empty;
+        }
+        if let Some(charge) = &mut self.charge {
+            charge.handle_read(count);
         }
         self.wire.buffers.input.extend_from_slice(&scratch[..count]);
         Ok(count > 0)

@@ -476,6 +476,16 @@ impl Connection {
         charge.try_to_lead();
     }
 
+    pub(super) fn tick_bookmark(&mut self, context: &mut Context) {
+        let is_awaited = !self.is_subscribed() && self.wants_input(context);
+        if is_awaited && self.charge.as_mut().is_some_and(Charge::handle_tick) {
+            tracing::warn!(
+                "cut off a subscriber that stopped sending its bookmark, so that its token's others can resume"
+            );
+            self.close(CloseReason::Full, context);
+        }
+    }
+
     fn reject(&mut self, detail: &str, context: &Context) {
         context.tally.bad_frames.add(1);
         // A parser's message can quote the whole frame.

@@ -2,6 +2,7 @@
 
 mod access;
 mod ahead;
+mod bookmarks;
 mod clock;
 mod copies;
 mod crowd;
