@@ -1,4 +1,4 @@
-# 193.1: A signed roster that `submit` refuses holds up every revocation (open, no test in CI)
+# 193.1: A signed roster that `submit` refuses holds up every revocation
 
 A model showed it on real daemons while [checking the fixes of revocations and cursors](../checking-revocations-and-cursors.md). It came with the fix of [189.3](189.3-changes-before-a-switchs-block.md), and release 0.5.0 does not have it.
 
@@ -8,4 +8,14 @@ It showed in 3 of 3 runs. Both controls passed, with a `reseed` in place of the 
 
 **The cause.** `objections::check` lets a doubt pass when a signer signs, and stops the last step with no way round. By reading, a signed removal that the guard of [188.7](188.7-removing-the-old-clerks-loses-the-history.md) refuses does the same, for as long as the history takes to fetch.
 
-**A fix** could treat a doubt as a reason only to approve, until one signer has signed beside a node. [The script](../../tests/open_bugs/breaker2_finds/a-refused-roster-holds-up-a-revocation.py) shows it.
+**The fix.** A doubt now stops the first signature that binds a signer. `sign` then only approves and says why, or fails if the roster takes no approvals. Once one signer has signed, the others need no node, so a signed roster is still finished on sight. That covers the history's guard too.
+
+| Option | Verdict |
+|---|---|
+| `submit --anyway` | The way to a revocation would be to enact a roster that stops the tape. It was not built. |
+| Every signature needs a node | A signer's key belongs off the node's host. It was not built. |
+| **The first signature needs a node, or `--reviewed-at-node`** | One signer has one more step, and only for these rosters. |
+
+A signer who passes that option untruly can still bind the others. By reading, so can signers of a switch of wire for which too few members are ready, as in release 0.5.0: only `review` and `submit` check that.
+
+**The tests** are `a_change_that_submit_may_refuse_holds_up_no_revocation` and `a_removal_that_submit_may_refuse_holds_up_no_revocation`, in tests/operate/urgent.rs. The script that showed it passed once after the fix, as did its control.

@@ -1,4 +1,4 @@
-# 193.7: A renewal with no node beside it drops a site's inlets (open, no test in CI)
+# 193.7: A renewal with no node beside it drops a site's inlets
 
 A model showed it on real daemons while [checking the fixes of revocations and cursors](../checking-revocations-and-cursors.md). It came with the fix of [189.3](189.3-changes-before-a-switchs-block.md), and release 0.5.0 does not have it.
 
@@ -8,4 +8,8 @@ It showed in 3 of 3 runs. Both controls passed, in a venue that began on wire 5,
 
 **The cause.** With no node, `wire_switch::is_known_in_force` asks as if the tape had no blocks, and `review::complete` then takes out even the inlets that were stated and listed.
 
-**A fix** could keep stated inlets, and leave the doubt to `submit`. [The script](../../tests/open_bugs/breaker2_finds/a-renewal-with-no-node-drops-the-inlets.py) shows it.
+**The fix.** A node that has read a roster with a provider, a share or an inlet can read another. So once the chain has one, the commands take that as proof, and ask no node before the next. Every statement has a provider in the chain. A firm still needs a node, since its notice depends on the wire that is in force.
+
+Leaving the doubt to `submit` would have made every renewal need a node. A member's own request, in a venue that has named none of the three, still loses its inlets unless a node shows that the block has passed.
+
+**The test** is the end of `nothing_that_needs_a_wire_is_enacted_before_its_block_and_no_switch_goes_back`, in tests/operate/wires.rs. The script that showed it passed once after the fix, as did its control.

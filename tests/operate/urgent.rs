@@ -4,7 +4,8 @@ use std::fs;
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 
-use evencast_config::try_lock_directory_of;
+use evencast_config::{read_key, read_venue_file, try_lock_directory_of, write_chain};
+use evencast_roster::Change;
 
 use crate::signers::{enact, founded};
 use crate::venue::{Venue, wait_until};
@@ -50,6 +51,49 @@ fn a_change_that_has_a_signature_is_finished_on_sight_and_the_revocation_follows
     sign(&venue, "proposal.toml", &["s2", "s1", "s3"]);
     assert!(venue.ok("venue submit").contains("roster 2"));
     assert!(sign_and_submit(&venue, "revocation.toml").contains("roster 3"));
+}
+
+/// Its switch to wire 5 names a block, and no node shows whether that has passed.
+fn switching_at_a_block() -> Venue {
+    let venue = founded();
+    let mut chain = read_venue_file(&venue.path("venue.toml")).unwrap().chain.unwrap();
+    for (wire, from_block) in [(4, 0), (5, 9_000_000)] {
+        let mut switch = chain.propose(vec![Change::SetWire { wire, from_block }]).unwrap();
+        ["s1.key", "s2.key"].iter().for_each(|it| switch.sign(&read_key(&venue.path(it)).unwrap()));
+        chain.enact(&switch).unwrap();
+    }
+    write_chain(&venue.path("venue.toml"), &chain).unwrap();
+    venue
+}
+
+#[test]
+fn a_change_that_submit_may_refuse_holds_up_no_revocation() {
+    for change in ["share a 2", "firm a c"] {
+        let venue = switching_at_a_block();
+        venue.ok(&format!("venue {change}"));
+        sign(&venue, "proposal.toml", &["s1", "s2", "s3", "s1", "s2", "s3"]);
+        venue.fails("venue submit");
+        revoke(&venue, "b");
+        assert!(sign_and_submit(&venue, "revocation.toml").contains("roster 4"));
+
+        assert!(venue.ok("venue sign --key s1.key").contains("after block 9000000"));
+        assert!(venue.ok("venue sign --key s1.key --reviewed-at-node").contains("1 of the 2 signatures"));
+        assert!(venue.ok("venue sign --key s2.key").contains("2 of the 2 signatures"));
+        assert!(venue.fails("venue submit").contains("after block 9000000"));
+    }
+}
+
+#[test]
+fn a_removal_that_submit_may_refuse_holds_up_no_revocation() {
+    let venue = founded();
+    enact(&venue, &format!("add d 127.0.0.1:7004 {}", venue.ok("keygen d.key")));
+    enact(&venue, "clerks d");
+    for founder in ["a", "b", "c"] {
+        venue.ok(&format!("venue remove {founder} --out removal.toml"));
+    }
+    assert!(venue.fails("venue sign removal.toml --key s1.key").contains("a member that stays"));
+    revoke(&venue, "b");
+    assert!(sign_and_submit(&venue, "proposal.toml").contains("roster 4"));
 }
 
 #[test]

@@ -145,6 +145,21 @@ fn nothing_that_needs_a_wire_is_enacted_before_its_block_and_no_switch_goes_back
         venue.ok(&format!("venue {change} --config a.toml"));
     }
     assert!(venue.fails(far_switch).contains("on wire 5 already"));
+
+    // The rosters now show that the members can read an inlet, so a statement needs no node to keep one.
+    venue.ok(&format!("venue provider {key} 127.0.0.0/16 --config a.toml"));
+    venue.ok("venue vouch 127.0.9.0/24 --gateway 127.0.9.254 --checked 2026-01-01");
+    let site = r#"[[site]]
+        prefix = "127.0.9.0/24"
+        gateway = "127.0.9.254"
+        last_link_us = 2000
+        anchors = [{ address = "127.9.0.2", length_us = 5000 }]
+        inlets = ["127.9.0.3"]"#;
+    fs::write(venue.path("sites.toml"), site).unwrap();
+    venue.ok("provider sign sites.toml");
+    let said = venue.ok("venue requests sites.statement");
+    venue.ok("venue export --editable stated.toml");
+    assert!(fs::read_to_string(venue.path("stated.toml")).unwrap().contains("127.9.0.3"), "{said}");
 }
 
 #[test]

@@ -33,7 +33,7 @@ need(
     "a handover",
 )
 [ec("venue", "propose", "remove", n) for n in OLD]
-ec("venue", "sign", "--key", "venue.toml.key")
+ec("venue", "sign", "--key", "venue.toml.key", "--reviewed-at-node")  # so that only `submit` guards it
 need(until(lambda: ec("venue", "submit", "--config", "5.toml", unless="would be lost"), 200), "the removal")
 sh("tc qdisc del dev lo root"), time.sleep(25), say(words(5))
 

@@ -30,7 +30,7 @@ pub fn objection(node: Option<&NodeConfig>, now: &Roster, next: &Roster) -> Opti
                 yet to fetch from them would be lost";
     match seen.map(|it| it.0).filter(|own| stays(own.node)) {
         None => Some(Objection::Unknown(format!(
-            "{risk}; submit it beside the running node of a member that stays, or name its config with --config"
+            "{risk}; run this beside the running node of a member that stays, or name its config with --config"
         ))),
         Some(own) if own.tape.awaited > 0 || !own.health.caught_up => Some(Objection::Shown(format!(
             "{risk}; wait until `evencast status` shows that node {} has caught up, and has no blocks left to fetch",

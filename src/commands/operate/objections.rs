@@ -8,9 +8,11 @@ use super::{history, wire_switch};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Step {
-    /// Proposing, approving and signing, which need no node.
+    /// Proposing and approving, which need no node.
     Draft,
     Review,
+    /// The first one that binds a signer. If the roster were then refused, it would keep its number from a revocation.
+    Signature,
     Enactment,
 }
 
@@ -21,7 +23,7 @@ pub enum Objection {
     Unknown(String),
 }
 
-/// `terms` are as the amendment would make those of `chain`. A doubt stops only the last step.
+/// `terms` are as the amendment would make those of `chain`. A doubt stops only the steps that bind.
 pub fn check(
     node: Option<&NodeConfig>,
     step: Step,
@@ -31,14 +33,19 @@ pub fn check(
 ) -> anyhow::Result<()> {
     let (now, next) = (chain.terms().roster(), terms.roster());
     let objections = (!chain.is_draft()).then(|| {
-        [wire_switch::objection(node, &now, &next, amendment), history::objection(node, &now, &next)]
+        [wire_switch::objection(node, chain, &now, &next, amendment), history::objection(node, &now, &next)]
     });
     for objection in objections.into_iter().flatten().flatten() {
         match (objection, step) {
-            (Objection::Shown(cause), _) | (Objection::Unknown(cause), Step::Enactment) => bail!(cause),
+            (Objection::Shown(cause), _) | (Objection::Unknown(cause), Step::Signature | Step::Enactment) => {
+                bail!(cause)
+            }
             (Objection::Unknown(cause), Step::Review) => eprintln!("note: {cause}"),
             (Objection::Unknown(_), Step::Draft) => {}
         }
     }
-    if step == Step::Draft { Ok(()) } else { wire_switch::check_members_can_follow(node, &now, &next) }
+    match step {
+        Step::Draft | Step::Signature => Ok(()),
+        Step::Review | Step::Enactment => wire_switch::check_members_can_follow(node, &now, &next),
+    }
 }

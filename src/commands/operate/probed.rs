@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddrV4;
 
 use evencast_config::NodeConfig;
-use evencast_roster::Change;
+use evencast_roster::{Chain, Change};
 use evencast_types::{PrefixNote, Roster, WIRE_OF_INLETS};
 
 use super::review::{Stated, complete};
@@ -27,6 +27,7 @@ pub struct Probed {
 struct Unprobed {
     sites: Sites,
     stated: Stated,
+    chain: Chain,
     roster: Roster,
 }
 
@@ -38,12 +39,12 @@ impl Probed {
     ) -> anyhow::Result<T> {
         let mut probed = Self::default();
         loop {
-            let Unprobed { sites, stated, roster } = match attempt(&probed) {
+            let Unprobed { sites, stated, chain, roster } = match attempt(&probed) {
                 Ok(done) => return Ok(done),
                 Err(error) => error.downcast()?,
             };
             probed = Self { asked: sites.clone(), found: sites };
-            let lists_inlets = wire_switch::is_known_in_force(node, &roster, WIRE_OF_INLETS);
+            let lists_inlets = wire_switch::is_known_readable(node, &chain, &roster, WIRE_OF_INLETS);
             for line in complete(&mut probed.found, &stated, &roster, lists_inlets)? {
                 print(&line)?;
             }
@@ -55,12 +56,12 @@ impl Probed {
         &self,
         sites: Sites,
         stated: Stated,
-        roster: &Roster,
+        (chain, roster): (&Chain, &Roster),
         probes: bool,
     ) -> anyhow::Result<Vec<Change>> {
         let sites = match probes {
             true if sites != self.asked => {
-                return Err(Unprobed { sites, stated, roster: roster.clone() }.into());
+                return Err(Unprobed { sites, stated, chain: chain.clone(), roster: roster.clone() }.into());
             }
             true => &self.found,
             false => &sites,

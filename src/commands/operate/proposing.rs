@@ -274,7 +274,7 @@ impl Open {
             };
             new.push((Some(post.address), site.with_context(no_subnet).context(file.display().to_string())?));
         }
-        let listings = probed.listings(new, Stated::default(), &roster, probes)?;
+        let listings = probed.listings(new, Stated::default(), (&self.chain, &roster), probes)?;
         kept.iter().try_for_each(|line| print(line).map(drop))?;
         self.with_difference(listings)
     }
@@ -297,7 +297,8 @@ impl Open {
             }
         };
         ensure!(!changes.is_empty() || !sites.is_empty(), "these requests ask for nothing new{hint}");
-        let listings = probed.listings(sites, Stated::among(&statements, &start), &roster, probes)?;
+        let listings =
+            probed.listings(sites, Stated::among(&statements, &start), (&self.chain, &roster), probes)?;
         self.changes.extend(changes.into_iter().chain(listings));
         self.statements.extend(statements);
 

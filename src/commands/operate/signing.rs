@@ -73,7 +73,7 @@ impl VenueFiles {
     /// Says that the signer will sign a proposal, and leaves it free to sign another roster first.
     pub fn approve(&self, vouching: &Vouching) -> anyhow::Result<String> {
         let _lock = lock_directory_of(&vouching.proposals[0])?;
-        let (chain, mut proposal, secret) = self.open_to_vouch(vouching)?;
+        let (chain, mut proposal, _, secret) = self.open_to_vouch(vouching)?;
         ensure!(
             waits_for_approvals(&chain, &proposal.amendment),
             "a founding, a revocation, a removal and an only signer's change need no approvals; run `evencast venue sign`"
@@ -84,9 +84,9 @@ impl VenueFiles {
     }
 
     /// A proposal that lacks approvals gets one, and the signature only if that was the last.
-    pub fn sign(&self, Signing { vouching, instead }: &Signing) -> anyhow::Result<String> {
+    pub fn sign(&self, Signing { vouching, instead, reviewed_at_node }: &Signing) -> anyhow::Result<String> {
         let _lock = lock_directory_of(&vouching.proposals[0])?;
-        let (chain, mut proposal, secret) = self.open_to_vouch(vouching)?;
+        let (chain, mut proposal, terms, secret) = self.open_to_vouch(vouching)?;
         // A new signer's signature keeps nobody from signing another roster.
         let binds = chain.terms().signers().keys.contains(&secret.public().into());
         if binds && is_too_soon_to_sign(&chain, &proposal) {
@@ -96,6 +96,24 @@ impl VenueFiles {
             proposal.write(&vouching.proposals[0])?;
             let state = describe_approvals(&chain, &proposal);
             return Ok(format!("approved it, since a signature now could hold up an urgent roster\n{state}"));
+        }
+        // Whoever signed first has settled any doubt, so the others can finish it on sight.
+        let is_first = proposal.amendment.signed_by(&chain.terms().signers().keys).is_empty();
+        if binds
+            && is_first
+            && !reviewed_at_node
+            && let Err(cause) =
+                objections::check(self.node.as_ref(), Step::Signature, &chain, &proposal.amendment, &terms)
+        {
+            let advice = format!(
+                "{cause}. Or pass --reviewed-at-node, once `evencast venue review` has passed beside such a node"
+            );
+            ensure!(waits_for_approvals(&chain, &proposal.amendment), advice);
+            add_approval(&mut proposal, &secret);
+            proposal.write(&vouching.proposals[0])?;
+            return Ok(format!(
+                "approved it, but did NOT sign, since a roster that `submit` refuses would hold up an urgent one\n{advice}"
+            ));
         }
         remember_signing(&vouching.key, &chain, &proposal.amendment, *instead)?;
         proposal.amendment.sign(&secret);
@@ -107,7 +125,7 @@ impl VenueFiles {
     fn open_to_vouch(
         &self,
         Vouching { proposals, key, provider_asked, accept_late }: &Vouching,
-    ) -> anyhow::Result<(Chain, Proposal, SecretKey)> {
+    ) -> anyhow::Result<(Chain, Proposal, Terms, SecretKey)> {
         let ((chain, proposal, terms), secret) = (self.open_copies(proposals)?, read_key(key)?);
         let is_named = |terms: &Terms| terms.signers().keys.contains(&secret.public().into());
         ensure!(
@@ -123,7 +141,7 @@ impl VenueFiles {
         let is_approved = waits_for_approvals(&chain, &proposal.amendment)
             && approvers.len() >= chain.terms().signers().threshold.into();
         if is_approved || approvers.contains(&secret.public().into()) {
-            return Ok((chain, proposal, secret));
+            return Ok((chain, proposal, terms, secret));
         }
         let late = chain.made_late(&proposal.amendment);
         ensure!(
@@ -143,7 +161,7 @@ impl VenueFiles {
              provider answer yes to these questions, and then pass --provider-asked:\n{}",
             questions.join("\n")
         );
-        Ok((chain, proposal, secret))
+        Ok((chain, proposal, terms, secret))
     }
 
     /// Signers who worked on copies of one proposal have their approvals and signatures put together.
@@ -222,6 +240,9 @@ pub struct Signing {
     /// Sign although this key has signed another roster of this number, which has been given up
     #[arg(long)]
     instead: bool,
+    /// State that `evencast venue review` has passed beside a running node, with no note that asks for one
+    #[arg(long)]
+    reviewed_at_node: bool,
 }
 
 /// With one signature there is no wait between the first and the last.

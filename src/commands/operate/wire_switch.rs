@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use anyhow::{Context, ensure};
 use evencast_config::NodeConfig;
 use evencast_proto::wire::Release;
-use evencast_roster::{Amendment, Change};
+use evencast_roster::{Amendment, Chain, Change};
 use evencast_tape::quorum_of;
 use evencast_types::{Firms, NodeId, Roster};
 
@@ -15,24 +15,32 @@ use super::text::plain;
 
 const MOST_NAMED: usize = 20;
 
-/// Whether the roster shows that by itself, or the node's tape does.
-pub fn is_known_in_force(node: Option<&NodeConfig>, roster: &Roster, wire: u8) -> bool {
-    roster.wire().is_in_force(wire, blocks_at(node, roster).unwrap_or(0))
+/// Whether the rosters show that the members can read what needs `wire`, or the node's tape does.
+pub fn is_known_readable(node: Option<&NodeConfig>, chain: &Chain, roster: &Roster, wire: u8) -> bool {
+    let blocks = if wire_to_read(chain) >= wire { Some(u64::MAX) } else { blocks_at(node, roster) };
+    roster.wire().is_in_force(wire, blocks.unwrap_or(0))
+}
+
+/// The wire that a node must speak to have read the rosters so far.
+fn wire_to_read(chain: &Chain) -> u8 {
+    chain.amendments().iter().flat_map(|it| &it.change).filter_map(Change::least_wire).max().unwrap_or(0)
 }
 
 /// Until a switch's block the venue is on the wire before it, and has members that speak no later one.
 pub fn objection(
     node: Option<&NodeConfig>,
+    chain: &Chain,
     now: &Roster,
     next: &Roster,
     amendment: &Amendment,
 ) -> Option<Objection> {
     let (old, new) = (now.wire(), next.wire());
     let waiting = [new, old].into_iter().find(|it| it.block() > 0)?;
+    let read = wire_to_read(chain);
     let needs = |change: &Change| match change {
         Change::SetFirm { .. } => Firms::need_notice(new).then_some((Firms::WIRE_OF_NOTICE, vec![new])),
         // A node must be able to read this roster before it can obey any switch in it.
-        _ => change.least_wire().map(|wire| (wire, vec![old, new])),
+        _ => change.least_wire().filter(|&it| it > read).map(|wire| (wire, vec![old, new])),
     };
     let needed = Vec::from_iter(amendment.change.iter().filter_map(needs));
     if needed.is_empty() && new == old {
@@ -56,7 +64,7 @@ pub fn objection(
     Some(match blocks {
         Some(blocks) => Objection::Shown(format!("{cause}; the tape has {blocks} blocks")),
         None => Objection::Unknown(format!(
-            "{cause}; submit this beside a running node, which knows that, or name its config with --config"
+            "{cause}; run this beside a running node, which knows that, or name its config with --config"
         )),
     })
 }

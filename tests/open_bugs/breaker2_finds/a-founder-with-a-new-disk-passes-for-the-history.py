@@ -43,7 +43,7 @@ CONTROL or (stop(1), wipe(1), start(1))
 start(*STAYING[1:]), ec("venue", "clerks", *STAYING)
 need(until(lambda: all(map(is_no_clerk, OLD)), 200), "a handover")
 [ec("venue", "propose", "remove", n) for n in OLD]
-ec("venue", "sign", "--key", "venue.toml.key")
+ec("venue", "sign", "--key", "venue.toml.key", "--reviewed-at-node")  # so that only `submit` guards it
 need(until(lambda: ec("venue", "submit", "--config", "1.toml", unless="would be lost"), 200), "the removal")
 say("the removal was accepted at", tapes())
 time.sleep(5), sh("tc qdisc del dev lo root"), time.sleep(20), say(tapes())
