@@ -81,7 +81,7 @@ pub(crate) mod tests {
 
     /// This host is 192.0.2.9, and its default gateway is 192.0.2.1.
     pub fn join_a_link() {
-        ip("link add out type veth peer name far");
+        ip("link add out address 02:00:00:00:00:09 type veth peer name far");
         ip("link set far up");
         ip("link set out up");
         ip("address add 192.0.2.9/24 dev out");
@@ -117,12 +117,15 @@ pub(crate) mod tests {
         icmp([192, 0, 2, 1], &[&[5, 1, 0, 0, 192, 0, 2, 66][..], &quoted[..20], &[0; 8]].concat())
     }
 
+    fn receive(packet: &[u8]) {
+        let far = Netlink::open(&Namespace::current().unwrap()).unwrap().index_of("far").unwrap();
+        let frame = [&[2, 0, 0, 0, 0, 9, 2, 0, 0, 0, 0, 66, 8, 0][..], packet].concat();
+        FrameSender::open().unwrap().send([(far, &frame[..])]);
+    }
+
     /// The kernel then routes `target` by that redirect.
     pub fn take_a_redirect(target: [u8; 4]) {
-        let far = Netlink::open(&Namespace::current().unwrap()).unwrap().index_of("far").unwrap();
-        ip("link set out address 02:00:00:00:00:09");
-        let frame = [&[2, 0, 0, 0, 0, 9, 2, 0, 0, 0, 0, 66, 8, 0][..], &redirect(target)].concat();
-        FrameSender::open().unwrap().send([(far, &frame[..])]);
+        receive(&redirect(target));
         let ask = format!("route get {} from 192.0.2.9", Ipv4Addr::from(target));
         assert!(ip(&ask).contains("via 192.0.2.66"), "the kernel took no redirect");
     }
@@ -169,6 +172,44 @@ pub(crate) mod tests {
         ip("route add default via 192.0.2.1 dev out onlink");
         take_a_redirect([192, 0, 2, 1]);
         assert_eq!(gateways_of_probes(), [["192.0.2.1"]; 3]);
+    }
+
+    /// A route to the gateway that has a smaller MTU can be redirected too.
+    pub fn redirect_the_gateway() {
+        let quoted = echo_probe(*from(0).ip(), [192, 0, 2, 1].into(), 5, Tag(77));
+        receive(&icmp([192, 0, 2, 1], &[&[3, 4, 0, 0, 0, 0, 5, 0][..], &quoted[..20], &[0; 8]].concat()));
+        take_a_redirect([192, 0, 2, 1]);
+    }
+
+    #[test]
+    fn no_redirect_of_the_gateways_own_address_moves_a_probe() {
+        if !evencast_netns::in_isolation() {
+            return;
+        }
+        join_a_link();
+        redirect_the_gateway();
+        assert_eq!(gateways_of_probes(), [["192.0.2.1"]; 3]);
+    }
+
+    #[test]
+    fn a_probe_takes_its_own_routes_next_hop_though_no_other_address_has_that_route() {
+        if !evencast_netns::in_isolation() {
+            return;
+        }
+        join_a_link();
+        for (changes, taken) in [
+            ("route add default via 192.0.2.9 dev out", "198.51.100.7"),
+            ("route add 198.51.100.0/24 via 10.0.0.1 dev out onlink", "10.0.0.1"),
+            ("route add default via 10.0.0.1 dev out onlink; route add blackhole 10.0.0.0/8", "10.0.0.1"),
+            (
+                "route add default via 10.0.0.1 dev out onlink; route add 198.51.100.0/24 via 10.0.0.2 dev out onlink",
+                "10.0.0.2",
+            ),
+        ] {
+            ip("route flush table main");
+            changes.split("; ").for_each(|change| _ = ip(change));
+            assert_eq!(gateways_of_probes(), [[taken]; 3], "{changes}");
+        }
     }
 
     #[test]

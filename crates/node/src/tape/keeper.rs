@@ -35,6 +35,7 @@ const SYNC_EVERY: Duration = Duration::from_millis(500);
 const HOPELESS_AFTER: Duration = Duration::from_secs(5);
 /// A slew moves the time by less between two reviews.
 const LEAST_JUMP_NS: i64 = 10_000_000;
+const ANSWERS_COME_WITHIN: Duration = Duration::from_secs(3);
 const LEVEL_WITHIN: Duration = Duration::from_millis(1500);
 /// A tape is this far behind only if something worse has happened than the death of a leader or two.
 const STARVED_AFTER: Duration = Duration::from_millis(2500);
@@ -75,6 +76,8 @@ pub(super) struct Keeper {
     time: VenueTime,
     /// The clerks have vouched for the time since this node's start, and since its clock last jumped.
     knows_time: bool,
+    /// When the tape's end last was long past, by this node's time.
+    stale_at: Instant,
     claims: Claims,
     hearsay: Hearsay,
     /// This node's last claim, when it was made, and how many peers were up.
@@ -145,6 +148,7 @@ impl Keeper {
             at_hand: AtHand::default(),
             clerking: Clerking::new(replica.ledger()),
             knows_time: false,
+            stale_at: now,
             time: clock_file::recall(&setup.clock_file, setup.clocks.of_host(machine.now())),
             setup,
             desk,
@@ -415,7 +419,12 @@ impl Keeper {
         let (host, unbroken) = (clocks.of_host(reading), clocks.of_venue(reading).wall);
         let setting = self.time.review(host, me, &timekeepers, self.replica.ledger().tip().end);
         let has_jumped = setting.time(host).wall.nanos_after(unbroken).abs() > LEAST_JUMP_NS;
-        self.knows_time = self.hears_most(now, &timekeepers) || self.knows_time && !has_jumped;
+        if setting.time(host).wall - self.replica.ledger().tip().end > LEVEL_WITHIN {
+            self.stale_at = now;
+        }
+        // A node may reach too few clerks while the tape runs. No block is dated ahead, so its clock is then not far ahead.
+        let is_vouched = self.hears_most(now, &timekeepers) || now > self.stale_at + ANSWERS_COME_WITHIN;
+        self.knows_time = is_vouched || self.knows_time && !has_jumped;
         let reach_us = self.parts().map(|_| self.own_reach().as_micros() as u32);
         let ask = Note::AskTime { asked: self.machine.now().mono.as_nanos(), reach_us };
         // Clerks that starve say so in their answers, and a late order may mean that a route has changed.

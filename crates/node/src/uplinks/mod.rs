@@ -74,6 +74,9 @@ impl UplinkWatch {
         if self.next == 0 {
             self.gateways.retain(|_, (_, is_met)| std::mem::take(is_met));
         }
+        if self.gateways.keys().any(|&uplink| self.routes.is_open_to_redirects(self.from, uplink)) {
+            return Some(UplinkDoubt::Redirected);
+        }
         let look = |(watch, _): &mut (GatewayWatch, bool)| {
             watch.look(now, &self.routes).unwrap_or_else(|error| {
                 tracing::debug!("cannot check the gateway: {error}");

@@ -4,13 +4,11 @@ use evencast_netns::{FrameSender, Mac, Namespace, Netlink};
 use evencast_types::{Member, NodeId, PublicKey, Rules};
 
 use super::*;
-use crate::probing::tests::{ip, redirect};
+use crate::probing::tests::{ip, join_a_link, redirect, redirect_the_gateway};
 
 fn on_a_link() -> (UplinkWatch, Roster) {
-    ip("link add out type veth peer name far");
-    ip("link set far up");
-    ip("link set out up");
-    ip("address add 192.0.2.9/24 dev out");
+    join_a_link();
+    ip("route del default");
     let (keys, address) = (vec![PublicKey([1; 32])], "198.51.100.7:7400".parse().unwrap());
     let member = Member { id: NodeId(0), name: "a".into(), keys, address, gateway: None };
     let roster = Roster::new("test".into(), [0; 32], Rules::default(), vec![member], Vec::new()).unwrap();
@@ -100,7 +98,6 @@ impl SharedLink {
     fn new() -> Self {
         let (watch, roster) = on_a_link();
         let gateway = Namespace::create().unwrap();
-        ip("link set out address 02:00:00:00:00:09");
         ip("route add default via 192.0.2.1");
         ip(&format!("link set far netns /proc/{}/fd/{}", std::process::id(), gateway.descriptor()));
         let link = Self { watch, roster, gateway, now: Instant::ZERO };
@@ -157,6 +154,26 @@ fn a_redirect_is_seen_until_it_is_flushed() {
     link.expect(Some(UplinkDoubt::Redirected));
     ip("route flush cache");
     link.expect(None);
+}
+
+#[test]
+fn a_host_whose_packets_cannot_name_a_secret_address_doubts_what_a_redirect_may_move() {
+    if !evencast_netns::in_isolation() {
+        return;
+    }
+    let (mut watch, roster) = on_a_link();
+    let mut is_doubted = || watch.doubt(Instant::ZERO, &roster) == Some(UplinkDoubt::Redirected);
+    ip("route add 198.51.100.0/24 via 192.0.2.1");
+    assert!(!is_doubted());
+    redirect_the_gateway();
+    assert!(is_doubted());
+
+    ip("route replace 198.51.100.0/24 via 10.0.0.1 dev out onlink");
+    assert!(is_doubted());
+    for link in ["all", "out"] {
+        std::fs::write(format!("/proc/sys/net/ipv4/conf/{link}/accept_redirects"), "0").unwrap();
+    }
+    assert!(!is_doubted());
 }
 
 #[test]

@@ -23,7 +23,7 @@ impl fmt::Display for UplinkDoubt {
                  that was timed; give its address one next hop, by an `ip rule from` that comes first"
             }
             Self::Redirected => {
-                "an ICMP redirect sends its untimed datagrams through another host; turn `accept_redirects` off on \
+                "an ICMP redirect sends, or could send, its packets through another host; turn `accept_redirects` off on \
                  every interface, and run `ip route flush cache`"
             }
             Self::Contested => {

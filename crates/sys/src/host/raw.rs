@@ -70,7 +70,7 @@ impl Steered {
     fn new(uplink: Option<Uplink>, packet: &[u8]) -> Self {
         // The kernel refuses a packet that is too short for these.
         let address = |at: usize| packet.get(at..).and_then(<[u8]>::first_chunk).copied().unwrap_or([0; 4]);
-        let name = uplink.and_then(|uplink| uplink.alias.or(uplink.gateway));
+        let name = uplink.and_then(|uplink| uplink.alias);
         // SAFETY: C structures of integers, for which zero is valid.
         let PacketInfo(mut header, mut route) = unsafe { std::mem::zeroed() };
         header.cmsg_len = (size_of_val(&header) + size_of_val(&route)) as _;

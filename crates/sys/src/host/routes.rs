@@ -21,6 +21,7 @@ use netlink_packet_route::route::{
 };
 use netlink_packet_route::rule::{RuleAttribute, RuleMessage};
 use netlink_packet_route::{AddressFamily, IpProtocol, RouteNetlinkMessage as Message};
+use nix::net::if_::if_indextoname;
 use nix::sys::socket::{NetlinkAddr, bind};
 use socket2::{Protocol, Socket, Type};
 
@@ -63,7 +64,7 @@ pub struct NextHop {
 pub struct Uplink {
     pub(super) link: u32,
     pub(super) gateway: Option<Ipv4Addr>,
-    /// What a steered packet names as its next hop, if the gateway's own address could be redirected.
+    /// What a steered packet names in place of its target: an address that the kernel routes by this uplink.
     pub(super) alias: Option<Ipv4Addr>,
 }
 
@@ -98,6 +99,17 @@ fn uplink_of(hop: &RouteNextHop) -> Option<Uplink> {
         }
     }
     (!hop.flags.intersects(RouteNextHopFlags::Dead | RouteNextHopFlags::LinkDown)).then_some(uplink)
+}
+
+fn accepts_redirects(link: u32) -> bool {
+    let Ok(name) = if_indextoname(link) else { return false };
+    let is_on = |link: &str, setting| {
+        std::fs::read_to_string(format!("/proc/sys/net/ipv4/conf/{link}/{setting}"))
+            .is_ok_and(|it| it.trim() != "0")
+    };
+    let name = name.to_string_lossy();
+    let [own, all] = [&*name, "all"].map(|link| is_on(link, "accept_redirects"));
+    if is_on(&name, "forwarding") { own && all } else { own || all }
 }
 
 /// Readable when a route, rule, link or neighbour has changed since the last `exits`.
@@ -169,14 +181,28 @@ impl Routes {
         Some((self.with_alias(from, uplink), uplink.gateway.is_some() || raw() != hops))
     }
 
-    /// Under `onlink`, or in a table with only a default route, the gateway's own address is routed through the gateway.
+    /// The kernel routes whatever a packet names, and a redirect can move any address that a neighbour knows, even the
+    /// gateway's own. So the secret address comes first.
     fn with_alias(&self, from: SocketAddrV4, uplink: Uplink) -> Uplink {
-        let hops = |to| self.hops(from, SocketAddrV4::new(to, 0), 0, []);
-        let needs_alias = |gateway| {
-            let to_gateway = hops(gateway);
-            to_gateway.iter().flatten().any(|it| it.gateway.is_some()) && hops(*SECRET_ADDRESS) == to_gateway
+        let Some(gateway) = uplink.gateway else { return uplink };
+        // A route by the host's own address is one on the link.
+        if gateway == *from.ip() {
+            return Uplink { gateway: None, ..uplink };
+        }
+        let leads_there = |&name: &Ipv4Addr| {
+            let hops = self.hops(from, SocketAddrV4::new(name, 0), 0, [RouteAttribute::Oif(uplink.link)]);
+            let mut on_link = hops.iter().flatten().filter(|it| it.link == uplink.link).peekable();
+            on_link.peek().is_some() && on_link.all(|it| it.gateway.unwrap_or(name) == gateway)
         };
-        Uplink { alias: uplink.gateway.is_some_and(needs_alias).then(|| *SECRET_ADDRESS), ..uplink }
+        Uplink { alias: [*SECRET_ADDRESS, gateway].into_iter().find(leads_there), ..uplink }
+    }
+
+    /// Whether a redirect has moved the packets that are steered to `uplink`, or could do so unseen.
+    pub fn is_open_to_redirects(&self, from: SocketAddrV4, uplink: Uplink) -> bool {
+        match uplink.alias {
+            Some(alias) => self.is_redirected(from, SocketAddrV4::new(alias, 0)),
+            None => uplink.gateway.is_some() && accepts_redirects(uplink.link),
+        }
     }
 
     /// Whether a redirect has the kernel send the datagrams that are not steered to another gateway.

@@ -78,3 +78,14 @@ fn a_long_outage_of_the_clerks_ends_the_knowledge_of_the_time_only_if_the_clock_
     venue.run(5000);
     assert!(is_right(&venue, 4) && knows_time(&venue, 4));
 }
+
+#[test]
+fn a_member_that_reaches_half_of_the_clerks_goes_by_the_tape_unless_its_clock_is_far_ahead() {
+    for error_ns in [0, MINUTE_NS] {
+        let mut venue = four_clerks_and_a_member();
+        (venue.hosts[0].process, venue.dead_path) = (None, Some([1, 4]));
+        venue.start(4);
+        node(&venue, 4).clock_error_ns.store(error_ns, Ordering::Relaxed);
+        assert_eq!(venue.run_until(15, |it| knows_time(it, 4)), error_ns == 0);
+    }
+}

@@ -35,6 +35,8 @@ pub struct Venue {
     pub roster: Arc<Roster>,
     pub chains: Chains,
     pub retention_bytes: u64,
+    /// Two hosts that cannot reach each other.
+    pub dead_path: Option<[usize; 2]>,
     pub shown: BTreeMap<u64, Hash>,
     /// By when each is due, and then in the order of posting.
     mail: BTreeMap<(u64, u64), (usize, Letter)>,
@@ -49,7 +51,19 @@ impl Venue {
         let hosts =
             (0..founders).map(|id| Host::new(NodeId(id), signers::key(id.into()), roster.clone())).collect();
         let (ms, chains, shown, mail, posted) = Default::default();
-        let mut venue = Self { rng, ms, hosts, chain, roster, chains, retention_bytes, shown, mail, posted };
+        let mut venue = Self {
+            rng,
+            ms,
+            hosts,
+            chain,
+            roster,
+            chains,
+            retention_bytes,
+            dead_path: None,
+            shown,
+            mail,
+            posted,
+        };
         (0..founders).for_each(|at| venue.start(at.into()));
         venue.assert_trades(10);
         venue
@@ -163,7 +177,9 @@ impl Venue {
                 && talks(host, it)
                 && talks(it, host)
         };
-        (0..self.hosts.len()).filter(|&it| is_peer(&self.hosts[it])).collect()
+        (0..self.hosts.len())
+            .filter(|&it| is_peer(&self.hosts[it]) && self.dead_path != Some([at.min(it), at.max(it)]))
+            .collect()
     }
 
     fn delay_ms(from: usize, to: usize) -> u64 {
