@@ -14,7 +14,7 @@
 A raw packet can name its next hop, as probes and copies already did on multipath routes. Three details mattered.
 
 - `RTM_F_FIB_MATCH` gives the table's entry, which no redirect changes.
-- The gateway's own address can be redirected, if it is `onlink`, or if a policy table has only a default route. We first stopped that with `MSG_DONTROUTE`, which was wrong: with no route on the link, the kernel forgets the named hop and asks for the packet's target by ARP. The node's benchmark has such a gateway, and lost 4,526 copies in every run. A steered packet now names a secret reserved address that has the same route. If only a narrower route leads there, it names the gateway, and a redirect for that address would still move it.
+- The gateway's own address can be redirected, if it is `onlink`, or if a policy table has only a default route. We first stopped that with `MSG_DONTROUTE`, which was wrong: with no route on the link, the kernel forgets the named hop and asks for the packet's target by ARP. The node's benchmark has such a gateway, and lost 4,526 copies in every run. A steered packet now names a secret reserved address that has the same route. A tester then showed that even a gateway on the link [can be redirected](bugs/192.2-a-redirect-of-the-gateways-own-address-pays.md), and that its address [need not lead to it](bugs/192.1-steered-probes-leave-by-the-wrong-hop.md). So the secret address now comes first, and every name's route is checked.
 - A forged "fragmentation needed" for the gateway's address would have made the kernel refuse every steered copy, and the fallback is the UDP socket, which follows redirects. So raw sockets now ignore the path's MTU too. That case is by reading.
 
 **The cost.** Steered copies now go eight to a system call, where they went one by one. A small C program sent 300 bytes over a veth, on a busy machine, three times each in turn: 3,841, 4,548 and 4,071 ns a datagram by UDP, and 4,169, 4,454 and 3,962 ns steered. Venues of over 64 already send on the link, and lose nothing. Steered copies have no UDP checksum, and are not matched against IPsec policies, like those on the link. Sending threads that do not use the link now share one raw socket, whose contention we did not measure.

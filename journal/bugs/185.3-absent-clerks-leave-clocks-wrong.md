@@ -13,7 +13,7 @@ A tester, a model, found it at 8faa7a69, on real daemons.
 | Hold back the tape's news from the core until the time is known, as an empty disk did for 5 s | A node that restarts alone could no longer show what is confirmed |
 | Refuse only orders that have an expiry | An order or an opening that is dated a minute ahead holds up its chain, so the others gain nothing by it |
 | Refuse whenever most clerks are unheard | Orders would stop in every long outage, though the clock is still right |
-| **Refuse all orders until the time is known** | Built. The empty disk's wait and its 5 s of patience are deleted. A start already needs a quorum, so it costs one round trip |
+| **Refuse all orders until the time is known** | Built. The empty disk's wait and its 5 s of patience are deleted. It costs a start one round trip. We took a start to need a quorum anyway, [which was wrong](192.4-a-member-that-reaches-half-of-the-clerks-never-starts.md) |
 
 **Tests.** Those in crates/node/src/tape/tests/time.rs, and `a_node_signs_no_opening_and_takes_no_order_while_it_does_not_know_the_time`.
 The first four failed without the fix. The tester's script now ends with the quote expired, and its control passes.

@@ -1,6 +1,6 @@
-# 192.1: On four working kinds of route, a node never takes an order (open, no test in CI)
+# 192.1: On four working kinds of route, a node never takes an order
 
-A model found it while [testing the round's first fixes](../testing-the-first-fixes.md), on real daemons at 0e2476c4. [A script](../../tests/open_bugs/breaker1_finds/steered-probes-leave-by-the-wrong-hop.py) shows it.
+A model found it while [testing the round's first fixes](../testing-the-first-fixes.md), on real daemons at 0e2476c4.
 
 The node reaches its peers and follows the tape, but its probes are lost, so it stays `surveying`. Release 0.5.0 takes orders on all four, and so does each control, in which the gateway has a route on the link.
 
@@ -13,4 +13,6 @@ The node reaches its peers and follows the tape, but its probes are lost, so it 
 
 **The cause.** Since the fix of [185.1](185.1-a-redirect-gives-a-friend-a-head-start.md), a steered packet names its gateway, and the kernel looks up a route to that address. `Routes::with_alias` does not check that this route leads to the wanted hop. The send succeeds, so nothing falls back. By reading, the third kind also parts probes from copies in a venue of over 64, whose copies go on the link to the right gateway.
 
-**A proposed fix.** Steer only by a name whose route, on that link, gives the wanted hop. Otherwise use the packet socket, or name the target and watch it for redirects.
+**The fix.** A packet names only an address whose route on that link is the wanted hop. If there is none, it names its target, and the node says `unknown` while the link accepts redirects. The wrong guess had been that a gateway's address always leads to the gateway.
+
+**Tests.** `a_probe_takes_its_own_routes_next_hop_though_no_other_address_has_that_route`, which was not run without the fix. The tester's script failed on all four kinds before, and passed on them after.

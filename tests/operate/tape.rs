@@ -226,9 +226,10 @@ fn the_signers_begin_the_tape_of_a_venue_whose_founders_have_all_left() {
     venue.ok("venue found");
     let names = &NAMES[2..];
     names.iter().for_each(|name| venue.add(name));
-    names.iter().for_each(|name| venue.start(name));
-    names.iter().for_each(|name| wait_until(|| !venue.status(name).is_null()));
+    venue.start("lon");
+    wait_until(|| !venue.status("lon").is_null());
     NAMES[..2].iter().for_each(|name| drop(venue.ok(&format!("venue remove {name} --config lon.toml"))));
+    venue.start("nyc");
     names.iter().for_each(|name| wait_until(|| venue.status(name)["members"] == names.len()));
     venue.restart_tape("lon");
     names.iter().for_each(|name| venue.wait_until_healthy(name));

@@ -69,13 +69,16 @@ def judge(record):
         tally[f"told {outcome}"] += 1
         holds = outcome == "OutcomeUnknown" or (text in counted) == (outcome == "confirmed")
         check("Turns", holds, text, outcome)
-    # A node that lacks the blocks around a change of firm names none.
-    has_changed_firms = bool(rows("faults", "firm"))
+    # A node that lacks the blocks around a change of firm names none, until it has caught up.
+    changed_at = min((it[0] for it in record["faults"] if it[1] == "firm"), default=float("inf"))
     for name in [it for it in record if it.startswith("watcher")]:
         firsts, has_gap = collections.Counter(), rows_of(name, "gap")
-        for text, node, sequence, firm, is_repeat, arrival in rows_of(name, "shown"):
+        shown = [it for it in record[name] if it[1] == "shown"]
+        for row in shown:
+            at, _, text, node, sequence, firm, is_repeat, arrival = row
             is_true = firms.get((text, node, sequence), firm) == firm
-            check("Firm", is_true or firm is None and has_changed_firms, name, text, node, firm)
+            may_lack = at >= changed_at and row is not shown[-1]
+            check("Firm", is_true or firm is None and may_lack, name, text, node, firm)
             firsts[text] += not is_repeat
             tally["shown again" if is_repeat else f"shown {arrival}"] += 1
         for text in counted:

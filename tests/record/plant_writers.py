@@ -80,6 +80,7 @@ PLANTS = [
     ("Fence", "an order counts after a new opening", becomes(opening(False), ORDER)),
     ("Fence", "a standby takes a held name", in_block(lambda it: [[*it[:4], [*it[4], opening(True)]]])),
     ("Firm", "a copy is shown under another firm", shown(ORDER.firm + 1, True)),
+    ("Firm", "the newest order has no firm", shown(None, True)),
     ("Once", "an order is shown twice", shown(ORDER.firm, False)),
     (
         "Once",
