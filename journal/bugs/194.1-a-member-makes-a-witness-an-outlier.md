@@ -1,0 +1,19 @@
+# 194.1: One member displaces orders that a third of the clerks had on time (open, no test in CI)
+
+A model found it by reading, and showed it on unchanged daemons with [one false member](../checking-the-clerks-fixes.md). 8faa7a69 has it too. It breaks the promise that an order keeps its place if "a third of the clerks had it on time, and are heard by the others".
+
+**How it showed.** An honest node's orders reached two clerks of four. Around every second order, a member that is no clerk gave one of those two 80 batches a slot, within its rate and 45 ms before their instants. Around the others it gave the same batches to both.
+
+| Build and fault | Displaced, with batches to one clerk | With batches to both |
+|---|---:|---:|
+| After the fix of 180.6, twice | 20 and 19 of 20 | 3 and 1 of 20 |
+| 8faa7a69 | 20 of 20 | 0 of 20 |
+| After that fix, with two clerks cut off for 2 s and no fault at the publisher | 16 of 20 | 0 of 20 |
+
+A control that always gave them to both clerks displaced 2 of 40.
+
+**Cause.** `drop_outliers` (crates/tape/src/tray.rs) drops the honest witness's report, since it has too many rows that few others name. The fix of [180.6](180.6-an-outages-orders-lose-their-witnesses.md) allows 16 such rows for each that needs the report, beyond the slack of 32. So 49 batches in a slot outbid one honest order. By reading, an order is safe from this only if about two thirds of the clerks had it.
+
+**Proposed fix.** Cap what each publisher adds to a report's cost. Or keep an outlier that any row needs, within a fixed budget of rows for each proposal.
+
+**Test.** `tests/open_bugs/breaker3_finds/stuffed_report_displaces_orders.py`.
