@@ -38,9 +38,10 @@ The simulated spread had a flaw of its own: a node with news asks to be woken at
 |---|---|
 | Approvals for whatever shares a proposal with an admission | A disputed change of the rules still blocks. |
 | Approvals for every roster | A revocation would go round twice. |
-| **Approvals for all but revocations and removals** | Every other change costs a second pass, which needs no review. |
+| Approvals for all but revocations and removals | We built it first, and a disputed removal [still blocked](bugs/193.2-a-half-signed-removal-holds-up-a-revocation.md). |
+| **Approvals for all but revocations** | Every other change costs a second pass, which needs no review. |
 
-A signature counts as its signer's approval, so a proposal that an earlier release left half signed goes on. Two urgent rosters still come one after the other, so a removal that too few signers want can hold up a revocation until it is finished or given up with `--instead`. One of the two must take the number, and we chose not to send every removal round twice.
+A signature counts as its signer's approval, so a proposal that an earlier release left half signed goes on. Two revocations still come one after the other, since one of them must take the number.
 
 ## Removing the last founders
 

@@ -14,7 +14,9 @@ fn hear(venue: &Venue, name: &str) {
 fn a_roster_is_submitted_to_the_file_that_the_node_reads() {
     let venue = founded();
     own_file(&venue, "b");
-    for command in ["propose remove c", "sign --key s1.key", "sign --key s2.key", "submit"] {
+    for command in
+        ["propose remove c", "sign --key s1.key", "sign --key s2.key", "sign --key s1.key", "submit"]
+    {
         venue.ok(&format!("venue --config b.toml {command}"));
     }
     assert!(venue.ok("validate --venue b-venue.toml").contains("roster 2"));

@@ -316,7 +316,9 @@ fn with_a_leaver() -> Venue {
     ["a", "b", "c"].into_iter().for_each(|name| venue.start(name));
     ["a", "b", "c"].into_iter().for_each(|name| wait_until(|| venue.status(name)["peers_up"] == 2));
     venue.ok("venue propose remove c");
-    ["s1", "s2"].into_iter().for_each(|signer| drop(venue.ok(&format!("venue sign --key {signer}.key"))));
+    ["s1", "s2", "s1"]
+        .into_iter()
+        .for_each(|signer| drop(venue.ok(&format!("venue sign --key {signer}.key"))));
     venue
 }
 

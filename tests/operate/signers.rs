@@ -81,6 +81,8 @@ fn one_party_cannot_change_a_signed_venue() {
     assert!(venue.fails("venue submit").contains("1 of the 2"));
 
     venue.ok("venue propose --out other.toml remove c");
+    venue.ok("venue approve other.toml --key s2.key");
+    venue.ok("venue approve other.toml --key s3.key");
     let refusal = venue.fails("venue sign other.toml --key s1.key");
     assert!(refusal.contains("another roster 2") && refusal.contains("get a fresh venue file"), "{refusal}");
     fs::copy(venue.path("other.toml"), venue.path("copy.toml")).unwrap();

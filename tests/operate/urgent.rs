@@ -28,7 +28,9 @@ fn sign_and_submit(venue: &Venue, file: &str) -> String {
 
 #[test]
 fn a_change_that_too_few_signers_want_holds_up_no_revocation() {
-    for changes in [&["reseed"][..], &["add d 127.0.0.1:7004 KEY", "firm a c"], &["remove c", "clerks a"]] {
+    for changes in
+        [&["reseed"][..], &["add d 127.0.0.1:7004 KEY", "firm a c"], &["remove c", "clerks a"], &["remove c"]]
+    {
         let venue = founded();
         let key = venue.ok("keygen d.key");
         for change in changes {
@@ -91,9 +93,20 @@ fn a_removal_that_submit_may_refuse_holds_up_no_revocation() {
     for founder in ["a", "b", "c"] {
         venue.ok(&format!("venue remove {founder} --out removal.toml"));
     }
-    assert!(venue.fails("venue sign removal.toml --key s1.key").contains("a member that stays"));
+    sign(&venue, "removal.toml", &["s1", "s2", "s3"]);
+    assert!(venue.ok("venue sign removal.toml --key s1.key").contains("a member that stays"));
     revoke(&venue, "b");
     assert!(sign_and_submit(&venue, "proposal.toml").contains("roster 4"));
+}
+
+#[test]
+fn a_revocation_does_not_carry_a_removal_that_nobody_signed() {
+    let venue = founded();
+    venue.ok("venue remove c --out declined.toml");
+    enact(&venue, "reseed");
+    fs::rename(venue.path("declined.toml"), venue.path("proposal.toml")).unwrap();
+    assert!(revoke(&venue, "b").contains("wrote revocation.toml"));
+    assert!(sign_and_submit(&venue, "revocation.toml").contains("3 members, roster 3"));
 }
 
 #[test]

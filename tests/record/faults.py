@@ -110,7 +110,7 @@ def change(*words, but=None, away=None):
     """The signed roster goes to one member, which passes it on."""
     if ec("venue", "propose", *words, unless="this would change nothing") is None:
         return
-    ec("venue", "sign", "--key", "venue.toml.key", "--provider-asked", "--accept-late")
+    ec("venue", "sign", "--key", "venue.toml.key", "--provider-asked", "--accept-late", "--reviewed-at-node")
 
     # The last founder's removal takes a node that stays, and has the history.
     def submit(*beside):

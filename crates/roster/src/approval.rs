@@ -33,9 +33,9 @@ fn digest(after: Digest, changes: &[Change]) -> Digest {
 }
 
 impl Amendment {
-    /// Whether it only removes members and revokes keys. Such a roster waits for no approvals.
+    /// Whether it only revokes keys. Such a roster waits for no approvals.
     pub fn is_urgent(&self) -> bool {
-        !self.change.is_empty() && self.change.iter().all(|it| it.expels().is_some())
+        !self.change.is_empty() && self.change.iter().all(|it| matches!(it, Change::ReplaceKey { .. }))
     }
 }
 

@@ -131,7 +131,7 @@ impl Open {
     }
 
     /// For a revocation or a removal, which no file may hold up. It goes into `out`, or else into the first of
-    /// `revocation.toml`, `revocation-2.toml` and so on that has nothing slower in it. A removal `may_be_a_part` of a larger
+    /// `revocation.toml`, `revocation-2.toml` and so on that has nothing of another pace. A removal `may_be_a_part` of a larger
     /// change, until that has begun its way round the signers.
     fn read_urgently(chain: &Chain, out: &Path, may_be_a_part: bool) -> (Self, PathBuf) {
         let others = (2..).map(|count| format!("revocation-{count}.toml"));
@@ -139,7 +139,10 @@ impl Open {
         let mut readable = iter::once(out.into())
             .chain(others)
             .filter_map(|file: PathBuf| Some((Self::read(chain.clone(), &file).ok()?, file)));
-        let found = readable.find(|(open, file)| may_be_a_part && file == out || !open.is_slow());
+        let found = readable.find(|(open, file)| match may_be_a_part {
+            true => file == out || open.changes.iter().all(|it| matches!(it, Change::Remove { .. })),
+            false => !open.is_slow(),
+        });
         found.expect("a file that does not exist has no changes")
     }
 

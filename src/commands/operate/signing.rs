@@ -76,7 +76,7 @@ impl VenueFiles {
         let (chain, mut proposal, _, secret) = self.open_to_vouch(vouching)?;
         ensure!(
             waits_for_approvals(&chain, &proposal.amendment),
-            "a founding, a revocation, a removal and an only signer's change need no approvals; run `evencast venue sign`"
+            "a founding, a revocation and an only signer's change need no approvals; run `evencast venue sign`"
         );
         add_approval(&mut proposal, &secret);
         proposal.write(&vouching.proposals[0])?;

@@ -36,7 +36,7 @@ Otherwise it adds the change to a proposal, as it always does with --out. The si
   evencast venue sign
   evencast venue submit
 
-A revocation or a removal needs no approvals.
+A revocation needs no approvals.
 
 Comments in the file are kept. A running node takes up a signed roster by itself, and passes it on.";
 

@@ -19,7 +19,7 @@ OLD, NEW = (1, 2, 3, 4), (6, 7, 8, 9)
 
 def enact(*proposal):
     ec("venue", "propose", *proposal)
-    ec("venue", "sign", "--key", "venue.toml.key", "--accept-late")
+    ec("venue", "sign", "--key", "venue.toml.key", "--accept-late", "--reviewed-at-node")
     ec("venue", "submit", *(("--config", "6.toml") if os.path.exists("6.sock") else ()))
 
 
