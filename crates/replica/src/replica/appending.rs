@@ -62,11 +62,6 @@ impl<S: Suite> Replica<S> {
         {
             return true;
         }
-        if let Some(entry) = self.next_taken_back()
-            && self.append(now, entry, None)
-        {
-            return true;
-        }
         if let Some((brief, peer, _)) = self.kept_brief.take_if(|it| now >= it.2) {
             if let Some(entry) = self.expand(&brief, stream) {
                 self.follower.want_briefs();
@@ -173,7 +168,12 @@ impl<S: Suite> Replica<S> {
     }
 
     /// `given` is by a peer, with the certificate that has been checked.
-    fn append(&mut self, now: Instant, mut entry: Entry, given: Option<(NodeId, &Signed)>) -> bool {
+    pub(super) fn append(
+        &mut self,
+        now: Instant,
+        mut entry: Entry,
+        given: Option<(NodeId, &Signed)>,
+    ) -> bool {
         if self.given_up_from.is_some() {
             return false;
         }

@@ -80,8 +80,18 @@ impl<S: Suite> Replica<S> {
         self.has_cut_back
     }
 
+    /// Whether a tape that ends at `tip` may be one that the signers have left for blocks which were set aside here.
+    pub(super) fn may_be_revoked(&self, tip: &Tip) -> bool {
+        self.taken_back.is_some() && tip.revocable_restart(&self.roster).is_some()
+    }
+
+    /// True if the tape has grown.
+    pub(super) fn take_back(&mut self, now: Instant) -> bool {
+        self.next_taken_back().is_some_and(|entry| self.append(now, entry, None))
+    }
+
     /// The next entry, if it was set aside here and stands again.
-    pub(super) fn next_taken_back(&mut self) -> Option<Entry> {
+    fn next_taken_back(&mut self) -> Option<Entry> {
         let tip = self.ledger.tip();
         let follows = |entry: &Entry| entry.certified.blocks.iter().any(|it| it.parent == tip.hash);
         let entry = self.taken_back.as_mut()?.entry(tip.blocks, &self.roster).filter(follows);

@@ -151,3 +151,40 @@ fn a_restart_that_names_a_wrong_hash_moves_no_block() {
     assert_eq!((story.replica(2).ledger().blocks(), story.shown(2).len()), (40, 20));
     assert_eq!(story.replica(2).trouble(), Some(&evencast_replica::Trouble::OtherTape));
 }
+
+/// 192.3. Node 2 has set blocks 20 to 40 aside and followed the others to block 30. It alone hears that they stand again.
+#[test]
+fn they_return_though_peers_still_offer_the_end_of_the_revoked_tape() {
+    let mut story = Story::new();
+    story.hand_out(&story.roster.clone(), &[0, 1, 2]);
+    story.give(0, &story.new.clone());
+    story.venue.run(3 * SECOND);
+    assert_eq!(story.shown(2), story.new);
+    let ends = [19, 39].map(|at| story.old[at].tip().place());
+    story.venue.roster = Arc::new(restarted(&story.venue, &ends));
+    story.hand_out(&story.venue.roster.clone(), &[2]);
+    story.venue.run(3 * SECOND);
+    assert_eq!((story.replica(2).ledger().blocks(), story.shown(2).len()), (40, 40));
+    story.hand_out(&story.venue.roster.clone(), &[0, 1]);
+    let standing = grown(&story.venue.roster, &story.old, 45, |_| {});
+    story.give(2, &standing);
+    story.venue.run(15 * SECOND);
+    assert!((0..3).all(|node| story.shown(node) == standing));
+}
+
+#[test]
+fn nor_does_a_node_go_on_from_that_end_because_its_own_clerk_remembers_it() {
+    let mut story = Story::new();
+    story.hand_out(&story.roster.clone(), &[0, 2]);
+    story.give(0, &story.new.clone());
+    story.venue.meddler = Box::new(|_, _, _, _| None);
+    story.venue.run(SECOND);
+    let ends = [19, 39].map(|at| story.old[at].tip().place());
+    story.venue.roster = Arc::new(restarted(&story.venue, &ends));
+    story.venue.start(2);
+    let (now, revoked) = (story.venue.now(), story.replica(0).ledger().clone());
+    assert_eq!((revoked.blocks(), story.replica(2).ledger().blocks()), (30, 20));
+    story.replica(2).skip_to(now, revoked);
+    story.venue.run(3 * SECOND);
+    assert_eq!(story.shown(2), story.old);
+}
