@@ -7,6 +7,7 @@ use std::net::SocketAddrV4;
 use std::sync::Arc;
 use std::time::Duration;
 
+use evencast_distance::listed::uplink::UNCHECKED;
 use evencast_distance::{Cause, Estimator, Listed, NOTICEABLE, Output, ProbeId, Readiness, Verdict};
 use evencast_survey::Surveyed;
 use evencast_types::{Instant, NodeId, Roster};
@@ -274,7 +275,9 @@ impl Estimator for Distances {
     }
 
     fn trouble(&self) -> Option<&'static str> {
-        self.listed.trouble().or_else(|| self.surveyed.as_ref()?.trouble())
+        // An unchecked uplink can last for good, so it hides no doubt of the survey.
+        let listed = self.listed.trouble();
+        listed.filter(|&it| it != UNCHECKED).or_else(|| self.surveyed.as_ref()?.trouble()).or(listed)
     }
 
     fn readiness(&self) -> Readiness {

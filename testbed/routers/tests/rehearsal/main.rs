@@ -331,7 +331,11 @@ fn is_as_fair_as_it_can_show(node: &Distances, world: &World, host: MachineId) -
         let past = path(plan, own, far).into_iter().find(|step| routers().all(|it| it != step.to));
         past.is_some_and(|step| plan[step.to].is_silent || plan.is_flooded(step.to))
     };
-    node.readiness() == Readiness::Fair || (node.trouble() == Some(UNCHECKED) && routers().any(is_hidden))
+    match node.readiness() {
+        Readiness::Fair => true,
+        Readiness::Degraded => node.trouble() == Some(UNCHECKED) && routers().any(is_hidden),
+        Readiness::Surveying => false,
+    }
 }
 
 /// The routers between two hosts, with what is odd about each. A `~` follows one that has a private address,
