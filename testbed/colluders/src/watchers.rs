@@ -55,7 +55,7 @@ impl FalseWatcher {
                 notes.extend(pages.into_iter().map(|page| Note::Watched(vec![page])));
             } else if !accuses {
                 let has_friend =
-                    |id| duty.members.iter().any(|&it| is_friend(plot, it) && share_a_place(plot, it, id));
+                    |id| duty.members.iter().any(|&it| is_friend(plot, it) && share_a_router(plot, it, id));
                 page.words.retain(|&(id, word)| match word {
                     Word::Astray(_) => !is_friend(plot, id),
                     _ => !has_friend(id),
@@ -90,6 +90,11 @@ impl FalseWatcher {
 
 fn is_friend(plot: &Plot, id: NodeId) -> bool {
     plot.stories.contains_key(&id)
+}
+
+fn share_a_router(plot: &Plot, a: NodeId, b: NodeId) -> bool {
+    let router = |id| plot.roster.site(id).and_then(|site| site.last_router.or(site.gateway));
+    router(a) == router(b)
 }
 
 fn share_a_place(plot: &Plot, a: NodeId, b: NodeId) -> bool {
