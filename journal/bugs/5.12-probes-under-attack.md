@@ -41,11 +41,12 @@ A slower pace trades a broken promise about load for late and early orders, so t
 They added about 10% to a node's probes, which is the limit of their test, because the patrol could make up for only 1.7 pings a second. It now leaves out up to two pings in three while it owes any.
 
 ## Tests
-`a_flooded_router_is_sent_no_more_probes_than_any_other` in tests/attacks/open_bugs.rs is expected to fail.
+`an_open_venue_keeps_to_the_budget_of_probes_under_floods` in tests/attacks/open_bugs.rs is expected to fail. It allows a flooded router the design's 1,200 probes a second and any other 100. They get 2,314 and 80.
 
 ## In a listed venue
 [Watchers](../watchers.md) have since ended this for listed sites, whose senders no longer press on. What is left there is that the budgets of several lots add up if their sites all move behind one flooded router.
-`sites_that_all_move_behind_one_router_do_not_add_up_their_watchers_probes` is expected to fail, and `no_router_is_stormed_while_floods_hide_shorter_routes_and_watchers_lie` holds the rest.
+The tests allow a flooded router 1,200 probes a second and any other 350. Among 120 nodes they get 898 and exactly 350, so `sites_that_all_move_behind_one_router_do_not_add_up_their_watchers_probes` passes with nothing to spare. Among 240 they get 17,400 and 153. That is far more than twice as many, and we have not looked into why.
+So `more_sites_that_move_behind_one_router_do_not_add_up_their_watchers_probes` is expected to fail, and `no_router_is_stormed_while_floods_hide_shorter_routes_and_watchers_lie` holds the rest.
 
 A later check by every sender brought a storm of 3,121 a second back. [That is mended](../own-routes.md), though the aim of 350 is still missed.
 

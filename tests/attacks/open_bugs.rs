@@ -11,6 +11,7 @@ use evencast_sim::{Config, Simulation, StandIn, TICK_NS};
 use evencast_world::{Action, Event, Flow, ProfileName, RunOptions, Venue, Vouch};
 
 use crate::duel::{duel, options, playing, run, twins};
+use crate::listed::{MOST_PROBES_INTO_SILENCE, MOST_PROBES_UNDER_ATTACK};
 
 const MOST_HEAD_START_US: f64 = 1000.0;
 const MOST_PROBES_AT_A_ROUTER: u32 = 100;
@@ -75,20 +76,35 @@ fn colluders_who_are_nine_tenths_of_a_city_make_nobody_late() {
     assert!(late_us <= HARM_TARGET_US, "open bug 5.10: {late_us} us");
 }
 
-#[test]
-#[should_panic(expected = "open bug 5.12")]
-fn a_flooded_router_is_sent_no_more_probes_than_any_other() {
-    let probes = run(&playing(SilenceVictimsWay), Variant::Attacked, |_| ()).0.report.probes_per_s.router_max;
-    assert!(probes <= MOST_PROBES_AT_A_ROUTER, "open bug 5.12: {probes} a second");
+fn assert_probes_within(options: &RunOptions, most_unless_flooded: u32) {
+    let probes @ (flooded, others) = run(options, Variant::Attacked, |_| ()).1.most_probes();
+    assert!(
+        flooded <= MOST_PROBES_INTO_SILENCE && others <= most_unless_flooded,
+        "open bug 5.12: {probes:?} a second"
+    );
 }
 
 #[test]
 #[should_panic(expected = "open bug 5.12")]
-fn sites_that_all_move_behind_one_router_do_not_add_up_their_watchers_probes() {
+fn an_open_venue_keeps_to_the_budget_of_probes_under_floods() {
+    assert_probes_within(&playing(SilenceVictimsWay), MOST_PROBES_AT_A_ROUTER);
+}
+
+fn assert_moves_behind_one_router_draw_no_storm(nodes: usize) {
     let attack = options("hide-shortening+false-watch:form=anchors-left-for-one-router");
-    let options = RunOptions { nodes: 120, vouch: Vouch::All, pin_subnets: true, ..attack };
-    let probes = run(&options, Variant::Attacked, |_| ()).0.report.probes_per_s.router_max;
-    assert!(probes <= 350, "open bug 5.12: {probes} a second");
+    let options = RunOptions { nodes, vouch: Vouch::All, pin_subnets: true, ..attack };
+    assert_probes_within(&options, MOST_PROBES_UNDER_ATTACK);
+}
+
+#[test]
+fn sites_that_all_move_behind_one_router_do_not_add_up_their_watchers_probes() {
+    assert_moves_behind_one_router_draw_no_storm(120);
+}
+
+#[test]
+#[should_panic(expected = "open bug 5.12")]
+fn more_sites_that_move_behind_one_router_do_not_add_up_their_watchers_probes() {
+    assert_moves_behind_one_router_draw_no_storm(240);
 }
 
 #[test]
