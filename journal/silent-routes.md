@@ -24,7 +24,7 @@ No honest pair was over 0.1 ms late in those runs. The size of the gain is uncha
 
 **A lease must not shorten with the pace.** The trial counted it in probes, and honest sites behind a flood that leaks 0.2% were then late 23% of the time, against 4%. A surge now gets three times the tries, and no lease is shorter in seconds than before. In one such run of 170 s those sites were never late, though nodes said `fair` for only a tenth of it. Under `silence-town+silence-router+false-watch` on `routed`, 0.08% of honest pairs were late, as before.
 
-**A flooded start has more sites to see**, now that each subnet is one. At three times the flood's pool, and only after a watcher's own first leak, `flooded_sites_are_seen_in_half_a_minute_and_within_the_budget` left 18 peers without credit, where 5 are allowed. So the front of a line surges from its first try, and the surge is 570 probes a second whatever timing takes. That still left 15, since a sight needs five answers or more and 30 s gave about 130. Four fifths of 1,000 for the front left 9. Four fifths of 1,100, with the sites that have the most members first, left 7 and sent hardly more probes. We guessed that a router's subnets, which had the same wardens, met the limit of 90 probes a second for one watcher. But wardens of their own also left 7. Taking eight sites at a time in place of four then left 2, and sixteen left none, with at most 962 probes in a second. All these changes stay. They were tried on that test's own three seeds, and not on others. Every figure of `paid` here is from before those changes.
+**A flooded start has more sites to see**, now that each subnet is one. At three times the flood's pool, and only after a watcher's own first leak, `flooded_sites_are_seen_in_half_a_minute_and_within_the_budget` left 18 peers without credit, where 5 are allowed. So the front of a line surges from its first try, and the surge is 570 probes a second whatever timing takes. That still left 15, since a sight needs five answers or more and 30 s gave about 130. Four fifths of 1,000 for the front left 9. Four fifths of 1,100, with the sites that have the most members first, left 7 and sent hardly more probes. We guessed that a router's subnets, which had the same wardens, met the limit of 90 probes a second for one watcher. But wardens of their own also left 7. Taking eight sites at a time in place of four then left 2, and sixteen left none, with at most 962 probes in a second. All these changes stay. They were chosen on that test's own three seeds. Two more sets of three were then run under the same limits, with no further tuning. They left 0 and 2 peers without credit, with at most 1,023 probes in a second. Every figure of `paid` here is from before those changes.
 
 **What is left.** The budget is for each lot, so lots that move behind one router add up there, and that grows with the venue. Watchers of different lots do not hear each other. Nor can one budget serve: a finding needs sixteen answers, so 1,200 probes a second through a flood that leaks 1% find at most 22 sites in 30 s. Nothing was run with over 300 nodes, so the aim of 30 s among 1,000 is not shown. A venue of under 40 does not surge.
 

@@ -8,4 +8,5 @@
 
 **Fix.** The margin is eight times that scatter until eighty samples have been compared. Rough credits are lower meanwhile, in a sender's first seconds. The margin is still learnt, so this makes the fault rarer and does not rule it out.
 
-**Test.** The one above, unchanged.
+**Test.** The one above, with its seed and limit.
+Four more seeds were added after the fix, with no further tuning, and all pass.

@@ -1,5 +1,6 @@
 //! The first minute of a listed venue.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use evencast_colluders::cast;
@@ -83,12 +84,10 @@ fn most_uncredited(simulation: &Simulation<StandIn>) -> usize {
     honest().map(|from| honest().filter(|&to| lacks(from, to)).count()).max().unwrap()
 }
 
-/// A roster of wire 4 has no inlets, so every sight must leak through its anchor's flood. With each watcher at an equal pace,
-/// 14 honest members of these venues had no credit after 30 s.
-#[test]
-fn flooded_sites_are_seen_in_half_a_minute_and_within_the_budget() {
+/// A roster of wire 4 has no inlets, so every sight must leak through its anchor's flood.
+fn assert_flooded_sites_are_seen(seeds: RangeInclusive<u64>) {
     let mut uncredited = 0;
-    for seed in 15631..=15633 {
+    for seed in seeds {
         let options = RunOptions { nodes: 200, wire: 4, seed, ..listed("host-only:without=queue-at-sender") };
         let mut simulation = cold_start(&options, Variant::Attacked);
         simulation.warm_up_within(30..=30, |_, _| ());
@@ -102,22 +101,67 @@ fn flooded_sites_are_seen_in_half_a_minute_and_within_the_budget() {
     assert!(uncredited <= 5, "{uncredited}");
 }
 
-/// Its routers hold one reply in five for up to 32 ms.
+/// With each watcher at an equal pace, 14 honest members of these venues had no credit after 30 s.
 #[test]
-fn a_first_sample_earns_a_credit_that_is_never_too_high() {
-    let options = RunOptions { profile: ProfileName::Noisy, nodes: 200, ..listed("flood-router:lie=30ms") };
+fn flooded_sites_are_seen_in_half_a_minute_and_within_the_budget() {
+    assert_flooded_sites_are_seen(15631..=15633);
+}
+
+#[test]
+fn flooded_sites_are_seen_as_soon_in_a_second_set_of_venues() {
+    assert_flooded_sites_are_seen(15634..=15636);
+}
+
+#[test]
+fn flooded_sites_are_seen_as_soon_in_a_third_set_of_venues() {
+    assert_flooded_sites_are_seen(15637..=15639);
+}
+
+/// Its routers hold one reply in five for up to 32 ms.
+fn assert_no_rough_credit_is_too_high(seed: u64) {
+    let options =
+        RunOptions { profile: ProfileName::Noisy, nodes: 200, seed, ..listed("flood-router:lie=30ms") };
     let mut simulation = cold_start(&options, Variant::Attacked);
     let mut rough = 0;
-    for _ in 0..12 {
+    for second in 1..=12 {
         simulation.warm_up_within(1..=1, |_, _| ());
         for from in simulation.nodes().filter(|&it| !simulation.colludes(it)) {
             let estimator = simulation.core(from).unwrap().estimator();
             for to in simulation.nodes().filter(|&to| estimator.is_rough(to)) {
                 let due = Duration::from_nanos(simulation.network().last_router_ns(from.into(), to.into()));
-                assert!(estimator.one_way(to) <= Some(due + Duration::from_micros(300)), "{from} to {to}");
+                let excess = estimator.one_way(to).unwrap_or_default().saturating_sub(due);
+                assert!(
+                    excess <= Duration::from_micros(300),
+                    "{excess:?} too much from {from} to {to} in second {second}"
+                );
                 rough += usize::from(estimator.one_way(to).is_some());
             }
         }
     }
     assert!(rough > 1000, "{rough}");
+}
+
+#[test]
+fn a_first_sample_earns_a_credit_that_is_never_too_high() {
+    assert_no_rough_credit_is_too_high(listed("").seed);
+}
+
+#[test]
+fn no_rough_credit_is_too_high_in_a_second_venue() {
+    assert_no_rough_credit_is_too_high(19501);
+}
+
+#[test]
+fn no_rough_credit_is_too_high_in_a_third_venue() {
+    assert_no_rough_credit_is_too_high(19502);
+}
+
+#[test]
+fn no_rough_credit_is_too_high_in_a_fourth_venue() {
+    assert_no_rough_credit_is_too_high(19503);
+}
+
+#[test]
+fn no_rough_credit_is_too_high_in_a_fifth_venue() {
+    assert_no_rough_credit_is_too_high(19504);
 }
