@@ -11,3 +11,5 @@
 The package, the production install and every benchmark use `dist`. The README's demo and the examples use `release`.
 
 **Timing an older checkout.** 8faa7a69 has no such profile. `cargo build --profile dist --config 'profile.dist.inherits="release"'` gives it the same code in the same folder.
+
+A second build of `release`, in a folder that had its libraries, took 209 s and 2.1 GB beside a full run of the tests.

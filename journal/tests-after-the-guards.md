@@ -46,4 +46,4 @@ The rule is that a failing fault test is answered by fixing the system, that a w
 
 ## What was done
 
-Edits 4, 5 and 6 were made, with one of the two plants of 4. Edit 8 was not: it changes what every colluder plays in every test of `all`, and there was no time to run those. The commits after this page show which of the estimator's edits were made.
+Edits 4, 5 and 6 were made, with one of the two plants of 4. Edit 8 was not: it changes what every colluder plays in every test of `all`, and there was no time to run those. The estimator's edits 1, 2, 3, 7 and 9 were made too.
