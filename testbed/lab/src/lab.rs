@@ -342,11 +342,13 @@ impl Lab {
         }
     }
 
-    /// Waits until every honest founder takes orders and says that it is fair, and every other answers.
+    /// Waits until every honest founder takes orders and says that it is fair, and every other answers. A node takes
+    /// orders while the tape stands still, so it then waits for a while until they all keep up too.
     pub fn await_ready(&mut self, limit: Duration, progress: &dyn Fn(Progress)) -> anyhow::Result<()> {
         let patience = Patience { settle: Duration::ZERO, start_limit: limit, start_anyway: false };
         let traders = self.attend_idly()?;
-        crate::warm_up::await_ready(self, &traders.book, patience, progress).map(drop)
+        crate::warm_up::await_ready(self, &traders.book, patience, progress)?;
+        crate::warm_up::await_tape(self, &traders.book)
     }
 
     fn attend_idly(&self) -> std::io::Result<Traders> {

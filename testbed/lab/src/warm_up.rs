@@ -56,8 +56,7 @@ pub(crate) fn await_ready(
     patience: Patience,
     progress: &dyn Fn(Progress),
 ) -> anyhow::Result<Started> {
-    let is_honest_founder = |node: &NodeId| lab.listed[node.index()] && !lab.venue().colludes[node.index()];
-    let honest: Vec<_> = lab.hosted.nodes().filter(is_honest_founder).collect();
+    let honest = honest_founders(lab);
     let mut asked = Asked { strangers: honest.iter().copied().collect(), serving_late: BTreeSet::new() };
     let (mut greeted, mut rolls, mut written_ns) = (None, 0.., 0);
     loop {
@@ -109,6 +108,29 @@ pub(crate) fn await_ready(
         }
         std::thread::sleep(TICK);
     }
+}
+
+fn honest_founders(lab: &Lab) -> Vec<NodeId> {
+    lab.hosted
+        .nodes()
+        .filter(|node| lab.listed[node.index()] && !lab.venue().colludes[node.index()])
+        .collect()
+}
+
+/// Gives up in silence, since an attack may stop the tape for good.
+pub(crate) fn await_tape(lab: &mut Lab, book: &Book) -> anyhow::Result<()> {
+    const PATIENCE_NS: u64 = 60_000_000_000;
+    let deadline_ns = lab.clock().now_ns() + PATIENCE_NS;
+    let keeps_up = |node: NodeId| {
+        let desk = &book.desks[node.index()];
+        desk.is_ready() && desk.health().is_some_and(|it| it.caught_up && it.confirming)
+    };
+    let honest = honest_founders(lab);
+    while !honest.iter().copied().all(keeps_up) && lab.clock().now_ns() < deadline_ns {
+        lab.check()?;
+        std::thread::sleep(TICK);
+    }
+    Ok(())
 }
 
 /// What the honest founders' statuses have shown.
