@@ -1,4 +1,4 @@
-# 194.1: One member displaces orders that a third of the clerks had on time (open, no test in CI)
+# 194.1: One member displaces orders that a third of the clerks had on time
 
 A model found it by reading, and showed it on unchanged daemons with [one false member](../checking-the-clerks-fixes.md). 8faa7a69 has it too. It breaks the promise that an order keeps its place if "a third of the clerks had it on time, and are heard by the others".
 
@@ -12,8 +12,10 @@ A model found it by reading, and showed it on unchanged daemons with [one false 
 
 A control that always gave them to both clerks displaced 2 of 40.
 
-**Cause.** `drop_outliers` (crates/tape/src/tray.rs) drops the honest witness's report, since it has too many rows that few others name. The fix of [180.6](180.6-an-outages-orders-lose-their-witnesses.md) allows 16 such rows for each that needs the report, beyond the slack of 32. So 49 batches in a slot outbid one honest order. By reading, an order is safe from this only if about two thirds of the clerks had it.
+**Cause.** `drop_outliers` dropped the honest witness's report, since it had too many rows that few others name. The fix of [180.6](180.6-an-outages-orders-lose-their-witnesses.md) allowed 16 such rows for each that needs the report, beyond the slack of 32. So 49 batches in a slot outbid one honest order. By reading, an order was safe from this only if about two thirds of the clerks had it.
 
-**Proposed fix.** Cap what each publisher adds to a report's cost. Or keep an outlier that any row needs, within a fixed budget of rows for each proposal.
+**Fix.** The bidding is gone, and so is the rule on a report's size. A leader keeps each report without which a row would not be on time, however little is at stake. [stuffed-reports](../stuffed-reports.md) says why a limit of 4,096 rows remains, which is [199.1](199.1-many-members-stuff-a-witness.md).
 
-**Test.** `tests/open_bugs/breaker3_finds/stuffed_report_displaces_orders.py`.
+**What it costs.** A false clerk with a colluding member can have 4,096 made-up rows in each block's bundle. They could have more before, with ten members.
+
+**Tests.** `members_cannot_displace_an_order_by_stuffing_its_witnesses_reports` fails without the fix at 49 batches. `false_witnesses_cannot_make_a_bundle_larger_than_a_link_carries_in_a_slot` guards the limit.

@@ -5,18 +5,14 @@ use std::collections::BTreeMap;
 use evencast_types::NodeId;
 
 use crate::bundle::count;
+use crate::choice::choose;
 use crate::proposal::{FULL_ROWS, MOST_BLOCKS};
 use crate::slot::{HEARTBEAT, STUCK, Slot};
-use crate::{Bench, Bundle, Report, Row, Sighting};
+use crate::{Bench, Bundle, Report, Row};
 
 /// What is kept of one other clerk's reports. The earliest stay, and the rest are asked for again.
 const MOST_REPORTS: usize = 1024;
 const MOST_ROWS: usize = 1 << 18;
-/// An honest report may have so many more rows than twice another's, and so many more that few others name.
-const SIZE_SLACK: usize = 256;
-const LONE_SLACK: usize = 32;
-/// And so many more for each row that would not be on time without it.
-const ROWS_PER_WITNESSED: usize = 16;
 
 /// How many of a slot's rows a third of the clerks call on time, and how many more could yet get that many.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -137,9 +133,9 @@ impl Tray {
         Witnesses { on_time, doubtful: rows_with(bench.third().saturating_sub(unheard)) - on_time }
     }
 
-    /// Bundles for as many slots from `first` on as have a quorum, up to the `most` or a full proposal. A report that is far larger than
-    /// most, or has far more rows that few others name, is used only if there is no quorum without it, and only when
-    /// `is_pressed` or no other can come.
+    /// Bundles for as many slots from `first` on as have a quorum, up to the `most` or a full proposal. A stuffed
+    /// report that no order needs is used only if there is no quorum without it, and only when `is_pressed` or no other can
+    /// come.
     pub fn bundles(
         &self,
         bench: &Bench,
@@ -162,76 +158,4 @@ impl Tray {
         }
         bundles
     }
-}
-
-/// For each report, how many rows under a third of them name. A proposal must give those whole.
-fn lone_rows(bench: &Bench, reports: &[(usize, &Report)]) -> Vec<usize> {
-    let slot = reports.iter().map(|it| it.1.sighting.slot).min();
-    let own = reports.iter().map(|it| &it.1.sighting).filter(|it| Some(it.slot) == slot);
-    let lone = Vec::from_iter(
-        count(own.flat_map(|it| [&it.on_time[..], &it.late])).into_iter().filter(|it| it.1 < bench.third()),
-    );
-    let of = |it: &Sighting| match lone.len() {
-        ..=LONE_SLACK => 0,
-        _ => count_shared(&it.on_time, &lone) + count_shared(&it.late, &lone),
-    };
-    reports.iter().map(|it| of(&it.1.sighting)).collect()
-}
-
-fn count_shared(rows: &[Row], counted: &[(&Row, usize)]) -> usize {
-    let mut rest = counted.iter().map(|it| it.0).peekable();
-    let is_shared = |row: &&Row| {
-        while rest.next_if(|it| it < row).is_some() {}
-        rest.peek() == Some(row)
-    };
-    rows.iter().filter(is_shared).count()
-}
-
-/// Drops the reports whose cost is over the slack and twice that of an honest one, as far as the quorum can spare them.
-/// None if it cannot spare them all, unless it `is_pressed`.
-///
-/// After an outage only a third may have seen anything, and their orders need every one of those reports. So the measure
-/// is the median, or the witness that is a third from the top, and a report is allowed more for each row that needs it.
-fn drop_outliers(
-    bench: &Bench,
-    reports: &mut Vec<(usize, &Report)>,
-    costs: &[usize],
-    slack: usize,
-    is_pressed: bool,
-) -> Option<()> {
-    let mut ranked = Vec::from_iter(costs.iter().copied().zip(reports.drain(..)));
-    ranked.sort_by_key(|it| it.0);
-    let mut witnesses = ranked.iter().rev().filter(|it| !it.1.1.sighting.on_time.is_empty());
-    let witnessed = witnesses.nth(bench.third() - 1).map_or(0, |it| it.0);
-    let usual = 2 * ranked[ranked.len() / 2].0.max(witnessed) + slack;
-    let plain = ranked.partition_point(|it| it.0 <= usual);
-    if let (plain, outliers @ [_, ..]) = ranked.split_at_mut(plain) {
-        let mut needy = count(plain.iter().map(|it| &it.1.1.sighting.on_time[..]));
-        needy.retain(|it| it.1 < bench.third() && it.1 + outliers.len() >= bench.third());
-        for (cost, (_, report)) in outliers {
-            *cost = cost.saturating_sub(ROWS_PER_WITNESSED * count_shared(&report.sighting.on_time, &needy));
-        }
-        ranked.sort_by_key(|it| it.0);
-    }
-    let needed = ranked[bench.quorum() - 1].0;
-    reports.extend(ranked.into_iter().filter(|it| it.0 <= usual.max(needed)).map(|it| it.1));
-    (needed <= usual || is_pressed).then_some(())
-}
-
-fn choose(bench: &Bench, mut reports: Vec<(usize, &Report)>, is_pressed: bool) -> Option<Bundle> {
-    reports.get(bench.quorum() - 1)?;
-    let sizes = Vec::from_iter(reports.iter().map(|it| it.1.sighting.rows()));
-    drop_outliers(bench, &mut reports, &sizes, SIZE_SLACK, is_pressed)?;
-    let lone = lone_rows(bench, &reports);
-    drop_outliers(bench, &mut reports, &lone, LONE_SLACK, is_pressed)?;
-    // A report for an early slot only cuts the block short if it is empty, or if too few clerks speak of that time for any
-    // row to count. So it goes if the quorum can spare it.
-    reports.sort_by_key(|it| std::cmp::Reverse(it.1.sighting.slot));
-    let [latest, vouched] = [0, reports.len() - bench.third()].map(|at| reports[at].1.sighting.slot);
-    let is_brake = |it: &Sighting| it.rows() == 0 && it.slot < latest || it.slot + STUCK < vouched;
-    while reports.len() > bench.quorum() && reports.last().is_some_and(|it| is_brake(&it.1.sighting)) {
-        reports.pop();
-    }
-    reports.sort_by_key(|it| it.0);
-    Some(Bundle::of(&reports).without_spare_reports(bench))
 }
