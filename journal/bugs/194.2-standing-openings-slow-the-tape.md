@@ -1,4 +1,4 @@
-# 194.2: Openings that never attach make each of a member's batches dear for every clerk (open, no test in CI)
+# 194.2: Openings that never attach make each of a member's batches dear for every clerk
 
 A model found it by reading, and showed it on unchanged daemons with [false members](../checking-the-clerks-fixes.md). 8faa7a69 has part of it, and the fix of [180.1](180.1-one-offer-stops-the-tape.md) adds to it.
 
@@ -13,8 +13,10 @@ A model found it by reading, and showed it on unchanged daemons with [false memb
 
 With three, and fairly quiet cores, an honest order's median confirmation took 0.6, 1.7 and 4.2 s, against 0.11 and 0.17 s in the controls and 0.12 s in one run of 8faa7a69. In three later runs the clerks got under a fifth of a core, and both builds took 3 s or more, so those say nothing. The cost is therefore better shown than the delay. The three were of eight members, but a clerk pays the same in a venue of twenty.
 
-**Cause, by reading.** `Pending::set_head` (crates/tape/src/desk/pending.rs) runs for each entry of a block, and looks up every opening that is held. If one has lost, `disown` now also walks all that is held after it. Each call resets `astray`, so the openings are never given up while the chain moves.
+**Cause, by reading.** `Pending::set_head` (crates/tape/src/desk/pending.rs) ran for each entry of a block, and looked up every opening that was held. If one had lost, `disown` also walked all that was held after it. Each call reset `astray`, so the openings were never given up while the chain moved.
 
-**Proposed fix.** Index the openings by their parents' ends, disown once for each block, and drop orphans after some seconds even if the chain moves.
+**Fix.** A desk files each orphan, each opening and each descendant of one under its parent (crates/tape/src/desk/lineage.rs), so a step looks only at the batches that it changes. It refuses the offer of an opening that has already lost, which could otherwise have its descendants adopted and disowned with each block. Orphans still stay while their chain moves, in their publisher's own share.
 
-**Test.** `tests/open_bugs/breaker3_finds/standing_openings_slow_the_tape.py`. It needs quiet cores.
+The walk that this replaces gave up after 64 orphans that found no parent, so a publisher's strays could also keep its own true batches from being named.
+
+**Test.** `a_batch_finds_its_parent_behind_any_number_of_orphans` fails without the fix.

@@ -9,6 +9,11 @@ use super::*;
 
 const CHEAT: u16 = 50;
 
+fn block_of(entries: Vec<Entry>, slot: Slot) -> Block {
+    let (parent, roster, inherited, closed, writers) = Default::default();
+    Block { number: 0, end: slot::end(slot), parent, roster, hold_us: 0, entries, inherited, closed, writers }
+}
+
 /// One desk, a publisher that signs anything, and other clerks who may have any of its batches.
 struct Play {
     rng: ChaCha8Rng,
@@ -68,19 +73,7 @@ impl Play {
             entries.push(Entry { publisher, end, hash, time: slot::end(self.taped) });
             self.head = Place { end, hash };
         }
-        let (parent, roster, inherited, closed, writers) = Default::default();
-        let end = slot::end(self.taped);
-        self.desk.advance(&Block {
-            number: 0,
-            end,
-            parent,
-            roster,
-            hold_us: 0,
-            entries,
-            inherited,
-            closed,
-            writers,
-        });
+        self.desk.advance(&block_of(entries, self.taped));
         self.taped += 1;
         self.undecided.retain(|it| it.slot >= self.taped);
     }
@@ -156,4 +149,17 @@ fn two_batches_for_one_place_are_a_proof_and_an_opening_past_lost_orders_is_none
             assert_eq!(desk.take_forks().count(), proofs);
         }
     }
+}
+
+#[test]
+fn a_batch_finds_its_parent_behind_any_number_of_orphans() {
+    let (mut desk, opening) = (desk(&mut Tape::new(1)), sign(CHEAT, Place::default(), 1 << 50, 0, ""));
+    let child = after(&opening, 0, "");
+    let between =
+        (0..100).map(|it| sign(CHEAT, Place { end: opening.header().end(), hash: [it; 32] }, 0, 0, ""));
+    let last = after(&child, 0, "");
+    for batch in between.chain([last.clone(), child, opening.clone(), last.clone()]) {
+        desk.offer(batch.clone(), batch.hash(), at(0));
+    }
+    assert!(sightings(&mut desk, SLOT..=SLOT)[0].late.contains(&row(&last)));
 }
