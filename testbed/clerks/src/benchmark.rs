@@ -28,6 +28,7 @@ const CUT_MS: u64 = 10_000;
 const UNAWARE_MS: u64 = 3000;
 /// About what a real clerk takes on a crowded host, unless its own time is charged.
 const CHECK_US: u64 = 80;
+const PROMPT: Duration = Duration::from_secs(1);
 const BURST_MS: u64 = 2000;
 /// A desk has room for so many batches of the largest size.
 const DESK_BATCHES: usize = 8192;
@@ -129,6 +130,8 @@ pub struct Figures {
     pub skipped_holds: Option<[Races; 2]>,
     /// From the return of the quorum, or the end of the burst, until every order that had landed by then was final.
     pub recovery_ms: Option<u64>,
+    /// From then until the tape was under [`PROMPT`] behind for the rest of the run.
+    pub prompt_ms: Option<u64>,
     pub epochs: u64,
     /// Each second, at the mean honest clerk: bytes and notes sent, syncs, and bytes written.
     pub clerk: [f64; 4],
@@ -233,7 +236,7 @@ pub fn run(options: &Options) -> Figures {
     let settled = SETTLED_MS.min(ms - 1000);
     let (before, epoch) = (usage(&venue), venue.hosts[shuffled[clerks - 1]].ledger.tip().epoch);
     let (mut largest_log, mut returned, mut recovery_ms, mut down) = (0, None, None, Vec::new());
-    let mut worst_lag = Duration::ZERO;
+    let (mut worst_lag, mut prompt_since) = (Duration::ZERO, None);
     for elapsed in (0..ms).step_by(10) {
         if elapsed == settled {
             (venue.charge, venue.link_mbit_s) = (options.charge, options.link_mbit_s);
@@ -304,6 +307,7 @@ pub fn run(options: &Options) -> Figures {
             }
         }
         worst_lag = worst_lag.max(least_lag(&venue));
+        prompt_since = prompt_since.or(Some(venue.now)).filter(|_| least_lag(&venue) < PROMPT);
         let burst = ms / 30 * 10..ms / 30 * 10 + BURST_MS;
         if options.scenario == Scenario::Burst && elapsed == burst.end {
             returned = Some(venue.now);
@@ -355,6 +359,7 @@ pub fn run(options: &Options) -> Figures {
         missing_batches: venue.untaped(venue.now),
         races: (venue.record.races_lost(), venue.record.races.len()),
         recovery_ms,
+        prompt_ms: prompt_since.zip(returned).map(|(since, returned)| since.saturating_sub(returned)),
         epochs: venue.hosts[shuffled[clerks - 1]].ledger.tip().epoch - epoch,
         clerk: [bytes, notes, syncs, written],
         leader: Load { bytes_sent, notes_sent, bytes_received, notes_received, cores },
@@ -480,6 +485,9 @@ impl fmt::Display for Figures {
         writeln!(f, "a leader receives  {:.0} KB/s in {notes_received:.0} notes/s", bytes_received / 1e3)?;
         if let Some(ms) = self.recovery_ms {
             writeln!(f, "live again after   {ms} ms")?;
+        }
+        if let Some(ms) = self.prompt_ms {
+            writeln!(f, "prompt again after {ms} ms")?;
         }
         let (lag, pace) = (self.lag.as_millis(), 100.0 * self.pace);
         writeln!(f, "the tape advanced  at {pace:.0}% of real time, and ended {lag} ms behind")?;

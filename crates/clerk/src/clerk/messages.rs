@@ -72,7 +72,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
                 }
             }
             Message::Report(report) => {
-                if !self.take_report(from, report, now.mono) {
+                if !self.take_report(from, report, |_| true, now.mono) {
                     self.gate.penalize(from, now.mono);
                 }
             }
@@ -113,15 +113,22 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
         }
     }
 
-    /// False if it is not sound.
-    pub(super) fn take_report(&mut self, from: NodeId, report: Report, now: Instant) -> bool {
+    /// False if it is not sound. This clerk `may_lack` the batches of the timely rows at some places.
+    pub(super) fn take_report(
+        &mut self,
+        from: NodeId,
+        report: Report,
+        may_lack: impl Fn(usize) -> bool,
+        now: Instant,
+    ) -> bool {
         let is_known =
             report.sighting.slot < slot::of(self.ledger.tip().end) || self.reports.tray.has(from, &report);
         let seated = self.bench.as_ref().and_then(|it| Some((it, it.seat_of(from)?)));
         let Some((bench, seat)) = seated.filter(|_| !is_known) else { return true };
         let is_sound = report.is_sound::<S>(bench, seat);
         if is_sound {
-            self.fetch_for_report(from, &report.sighting, now);
+            let rows = report.sighting.on_time.iter().enumerate().filter(|it| may_lack(it.0)).map(|it| it.1);
+            self.fetch_for_report(from, rows, now);
             self.reports.tray.add(from, report);
         }
         is_sound

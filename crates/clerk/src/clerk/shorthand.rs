@@ -367,10 +367,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
         guess.fill(&self.shorthand.index);
         let lacking = guess.lacking().len();
         let is_doubted = matches!(stage, Stage::Doubted(_));
-        if lacking == 0
-            && (lacked > 0 || !is_doubted)
-            && guess.whole().is_some_and(|it| self.take_whole(from, it, now))
-        {
+        if lacking == 0 && (lacked > 0 || !is_doubted) && self.take_whole(from, guess, stage, now) {
             return false;
         }
         // Its own node may have the batches, and be slow to read them.
@@ -414,10 +411,12 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
     }
 
     /// False if it is not what was signed.
-    fn take_whole(&mut self, from: NodeId, whole: Whole, now: Now) -> bool {
-        match whole {
-            Whole::Report(report) => self.take_report(from, report, now.mono),
-            Whole::Proposal(proposal) => {
+    fn take_whole(&mut self, from: NodeId, guess: &Guess, stage: Stage, now: Now) -> bool {
+        let may_lack = |at| stage == Stage::Corrected || !guess.was_found(at);
+        match guess.whole() {
+            None => false,
+            Some(Whole::Report(report)) => self.take_report(from, report, may_lack, now.mono),
+            Some(Whole::Proposal(proposal)) => {
                 self.take_proposal(from, proposal, now.mono);
                 true
             }

@@ -61,7 +61,7 @@ impl Voted {
     /// Call it before the vote. Unless it `may_refer`, every batch is copied.
     pub fn save(&mut self, proposal: &Proposal, desk: &Desk, may_refer: bool, now: Now) {
         let (mut copies, mut prints, mut first, mut last) = (Vec::new(), Vec::new(), u64::MAX, 0);
-        for row in proposal.blocks().flat_map(Block::rows) {
+        for row in proposal.blocks().inspect(|it| desk.expect_rows(it.rows())).flat_map(Block::rows) {
             match desk.position(&row, now.wall - LONGEST_RELIANCE).map(u64::from) {
                 Some(position) if may_refer && position < self.synced => {
                     (first, last) = (first.min(position), last.max(position));

@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::bundle::bits_at;
+
 /// Each gap is its high part in zeros, a one, and its low `shift` bits.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Gaps {
@@ -30,15 +32,28 @@ impl Gaps {
     /// None unless there are at most `most`, and all are under `limit`.
     pub fn values(&self, most: usize, limit: usize) -> Option<Vec<usize>> {
         let shift = Some(usize::from(self.shift)).filter(|&it| it < 32)?;
-        let bit = |at: usize| Some(usize::from(self.bits.get(at / 8)? >> (at % 8) & 1));
-        let (mut values, mut value, mut at) = (Vec::new(), 0, 0);
-        while let Some(zeros) = (at..).map_while(bit).position(|it| it == 1) {
-            value += zeros << shift;
-            at += zeros + 1;
-            for place in 0..shift {
-                value += bit(at + place)? << place;
+        // The bits from `at` on, of which at least 56 are true ones.
+        let word = |at: usize| {
+            let (rest, mut bytes) = (self.bits.get(at / 8..).unwrap_or_default(), [0; 8]);
+            match rest.first_chunk() {
+                Some(first) => bytes = *first,
+                None => bytes[..rest.len()].copy_from_slice(rest),
             }
-            at += shift;
+            u64::from_le_bytes(bytes) >> (at % 8)
+        };
+        let (length, mut values) = (8 * self.bits.len(), Vec::new());
+        let (mut value, mut at) = (0, 0);
+        while at < length {
+            let zeros = word(at).trailing_zeros().min(56) as usize;
+            (value, at) = (value + (zeros << shift), at + zeros);
+            if zeros == 56 {
+                continue;
+            }
+            value += word(at + 1) as usize & ((1 << shift) - 1);
+            at += 1 + shift;
+            if at > length {
+                return None;
+            }
             if values.len() == most || value >= limit {
                 return None;
             }
@@ -69,16 +84,35 @@ impl Subset {
         }
     }
 
+    /// One bit for each place.
+    pub fn bits(&self, length: usize) -> Option<Vec<u8>> {
+        let (listed, is_inverse) = match self {
+            Self::None | Self::All => (Vec::new(), *self == Self::All),
+            Self::Only(gaps) => (listed(gaps, length)?, false),
+            Self::AllBut(gaps) => (listed(gaps, length)?, true),
+        };
+        let mut bits = bits_at(listed.into_iter(), length);
+        if is_inverse {
+            for (at, byte) in bits.iter_mut().enumerate() {
+                *byte ^= 0xff >> (8 * (at + 1)).saturating_sub(length);
+            }
+        }
+        Some(bits)
+    }
+
     /// In rising order.
     pub fn places(&self, length: usize) -> Option<Vec<usize>> {
-        let listed = |gaps: &Gaps| gaps.values(length, length).filter(|it| it.is_sorted_by(|a, b| a < b));
         match self {
             Self::None => Some(Vec::new()),
             Self::All => Some((0..length).collect()),
-            Self::Only(gaps) => listed(gaps),
-            Self::AllBut(gaps) => Some(others(&listed(gaps)?, length)),
+            Self::Only(gaps) => listed(gaps, length),
+            Self::AllBut(gaps) => Some(others(&listed(gaps, length)?, length)),
         }
     }
+}
+
+fn listed(gaps: &Gaps, length: usize) -> Option<Vec<usize>> {
+    gaps.values(length, length).filter(|it| it.is_sorted_by(|a, b| a < b))
 }
 
 fn others(places: &[usize], length: usize) -> Vec<usize> {

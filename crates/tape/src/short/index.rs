@@ -10,6 +10,7 @@ use evencast_types::{NodeId, Sequence, WallTime};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use crate::block::by_publisher;
 use crate::slot::{self, STUCK, Slot};
 use crate::{Entry, Row};
 
@@ -66,9 +67,11 @@ struct Sheet {
 }
 
 impl Sheet {
+    #[inline]
     fn nth(&self, publisher: NodeId, nth: u32) -> Option<Entry> {
         let (entries, firsts) = self.sorted.get_or_init(|| {
-            let (mut entries, mut firsts) = (self.entries.clone(), Vec::new());
+            let (places, mut firsts) = (by_publisher(self.entries.iter().map(|it| it.publisher)), Vec::new());
+            let mut entries = Vec::from_iter(places.map(|at| self.entries[at]));
             entries.sort_unstable_by_key(Entry::row);
             entries.dedup();
             for (at, entry) in (0..).zip(&entries) {
@@ -137,28 +140,11 @@ impl RowIndex {
 
     /// The entry's time is the batch's instant.
     pub fn find(&self, name: RowName) -> Option<Entry> {
-        self.find_within(name, READ_DEPTH)
+        self.finder().find(name)
     }
 
-    fn find_within(&self, name: RowName, depth: usize) -> Option<Entry> {
-        match name {
-            RowName::Nth { publisher, slot, nth } => self.sheets.get(&slot)?.nth(publisher, nth),
-            RowName::Printed { publisher, salt, print } => {
-                let mut latest = self.chains.get(publisher.index())?.iter().rev().take(depth);
-                let found = latest.find(|it| print_of(&it.hash, salt) == print)?;
-                Some(Entry { publisher, end: found.end, hash: found.hash, time: found.instant })
-            }
-        }
-    }
-
-    /// As [`Self::find`], if a reader is likely to find `row` by that name too.
-    pub(super) fn confirm(&self, name: RowName, row: &Row) -> Option<Entry> {
-        let is_misread = || self.misread.get(&row.publisher).is_some_and(|it| it.end > self.taped);
-        let has_forked = self.forked.get(&row.publisher).is_some_and(|&it| it + STUCK >= self.taped);
-        if has_forked || matches!(name, RowName::Nth { .. }) && is_misread() {
-            return None;
-        }
-        self.find_within(name, WRITTEN_DEPTH).filter(|it| it.row() == *row)
+    pub(super) fn finder(&self) -> Finder<'_> {
+        Finder { index: self, last: None }
     }
 
     /// A reader has taken another of this publisher's batches for the one that was meant.
@@ -169,5 +155,45 @@ impl RowIndex {
             let length = if is_again { (last.end - last.start) * MISREAD_GROWTH } else { 0 };
             *last = self.taped..self.taped + length.clamp(least, most);
         }
+    }
+}
+
+/// Looks up many names, which are mostly of one slot.
+pub(super) struct Finder<'a> {
+    index: &'a RowIndex,
+    last: Option<(Slot, Option<&'a Sheet>)>,
+}
+
+impl Finder<'_> {
+    #[inline]
+    pub fn find(&mut self, name: RowName) -> Option<Entry> {
+        self.find_within(name, READ_DEPTH)
+    }
+
+    #[inline]
+    fn find_within(&mut self, name: RowName, depth: usize) -> Option<Entry> {
+        match name {
+            RowName::Nth { publisher, slot, nth } => {
+                self.last.take_if(|it| it.0 != slot);
+                self.last.get_or_insert_with(|| (slot, self.index.sheets.get(&slot))).1?.nth(publisher, nth)
+            }
+            RowName::Printed { publisher, salt, print } => {
+                let mut latest = self.index.chains.get(publisher.index())?.iter().rev().take(depth);
+                let found = latest.find(|it| print_of(&it.hash, salt) == print)?;
+                Some(Entry { publisher, end: found.end, hash: found.hash, time: found.instant })
+            }
+        }
+    }
+
+    /// As [`Self::find`], if a reader is likely to find `row` by that name too.
+    #[inline]
+    pub fn confirm(&mut self, name: RowName, row: &Row) -> Option<Entry> {
+        let RowIndex { misread, forked, taped, .. } = self.index;
+        let is_misread = || misread.get(&row.publisher).is_some_and(|it| it.end > *taped);
+        let has_forked = forked.get(&row.publisher).is_some_and(|&it| it + STUCK >= *taped);
+        if has_forked || matches!(name, RowName::Nth { .. }) && is_misread() {
+            return None;
+        }
+        self.find_within(name, WRITTEN_DEPTH).filter(|it| it.row() == *row)
     }
 }

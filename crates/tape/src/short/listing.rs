@@ -48,8 +48,10 @@ impl Writer<'_> {
     /// The row at a place that is not `is_common` goes whole.
     pub fn list(&mut self, rows: &[Row], slot: Slot, is_common: impl Fn(usize) -> bool) -> Listing {
         let (mut counter, mut printed, mut whole) = (Counter::new(slot), Vec::new(), Vec::new());
+        let mut finder = self.index.finder();
+        self.meaning.0.reserve(rows.len());
         for (at, row @ &Row { publisher, end, hash }) in rows.iter().enumerate() {
-            let found = |name| self.index.confirm(name, row).filter(|_| is_common(at));
+            let mut found = |name| finder.confirm(name, row).filter(|_| is_common(at));
             let print = print_of(&hash, self.salt);
             let entry = if let Some(entry) = found(counter.name(publisher)) {
                 counter.next.1 += 1;
@@ -89,6 +91,8 @@ impl Listing {
             self.printed.0.places(publishers.len())?.into_iter().zip(&self.printed.1).peekable();
         let mut whole = self.whole.0.places(publishers.len())?.into_iter().zip(&self.whole.1).peekable();
         let mut counter = Counter::new(slot);
+        rows.reserve(publishers.len());
+        unknown.reserve(publishers.len());
         for (at, publisher) in publishers.into_iter().map(|it| NodeId(it as u16)).enumerate() {
             let given = whole.next_if(|it| it.0 == at).map(|it| *it.1);
             if let Some((_, &print)) = printed.next_if(|it| it.0 == at) {

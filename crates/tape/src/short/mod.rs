@@ -9,6 +9,7 @@ mod index;
 mod listing;
 mod round;
 
+use evencast_types::WallTime;
 use serde::{Deserialize, Serialize};
 
 use crate::slot::Slot;
@@ -171,7 +172,8 @@ impl Guess {
 
     /// Looks for the rows that it still lacks.
     pub fn fill(&mut self, index: &RowIndex) {
-        self.lacking.retain(|&(at, name)| index.find(name).map(|entry| self.rows[at] = entry).is_none());
+        let mut finder = index.finder();
+        self.lacking.retain(|&(at, name)| finder.find(name).map(|entry| self.rows[at] = entry).is_none());
     }
 
     /// Looks for a report's late rows among those that its writer has `named_before`, which are in rising order.
@@ -182,6 +184,11 @@ impl Guess {
             let found = own.take(3).find(|it| it.publisher == publisher && print_of(&it.hash, salt) == print);
             found.map(|row| (self.rows[at].end, self.rows[at].hash) = (row.end, row.hash)).is_none()
         });
+    }
+
+    /// Whether the row at that place was found in the index, unless it has been corrected.
+    pub fn was_found(&self, at: usize) -> bool {
+        self.rows[at].time != WallTime::ZERO
     }
 
     pub fn lacking(&self) -> impl ExactSizeIterator<Item = RowName> {

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::MOST_SHORT_ROWS;
 use super::gaps::Subset;
 use super::listing::{Listing, Writer};
-use crate::bundle::{Packed, Rows, bits_at, ones};
+use crate::bundle::{Packed, Rows, ones};
 use crate::proposal::Round;
 use crate::slot::Slot;
 use crate::{Block, Bundle, Cut, Entry, Row, Signature, Stance};
@@ -130,7 +130,7 @@ impl ShortRound {
             let named = match &report.rows {
                 ShortRows::Later(hash) => Rows::Later(*hash),
                 ShortRows::Named { on_time, late } => Rows::Named {
-                    on_time: bits_at(on_time.places(rows.len())?.into_iter(), rows.len()),
+                    on_time: on_time.bits(rows.len())?,
                     late: late.places(rows.len())?.into_iter().map(|at| at as u32).collect(),
                 },
             };
