@@ -8,7 +8,8 @@
     bench/lab/large.py full rehearse --count 8 --nodes 32 --rate 200     # all of that, with every hub on loopback
 
 Cut the power of the machine that `plan` names 32 s after `await` returns, and start its part again 5 s later. Its
---dir must be on the disk that loses its unsynced writes. The others' is best in memory.
+--dir must be on the disk that loses its unsynced writes. The others' is best in memory. Each part leaves its
+daemons' logs in --out, with their status every 2 s.
 """
 
 import argparse
@@ -21,6 +22,8 @@ import sys
 import time
 from pathlib import Path
 from typing import Any, NamedTuple
+
+from watch import watch
 
 # Daemons and orders a second.
 RUNS = {"full": (1000, 20_000), "wide": (4000, 2000)}
@@ -127,7 +130,9 @@ def start_part(
 def part(args: argparse.Namespace) -> None:
     args.count = len(args.machines.split(","))
     write_scenario(args)
-    sys.exit(start_part(args, args.place, args.dir).wait())
+    lab = start_part(args, args.place, args.dir)
+    watch(lab, args.dir, args.out)
+    sys.exit(lab.wait())
 
 
 def await_orders(args: argparse.Namespace) -> None:
