@@ -15,7 +15,7 @@ The first run also refused most orders for about 4 s after a partition had heale
 
 ## The forks
 
-A simulation of the same venue stalls in the same way if the clerks are short of a core. That is [180.3](180.3-many-forks-stop-starved-clerks.md), which is fixed. No log of the real clerks was kept, so only another run of 1,000 daemons can show that the cause was the same. A clerk now logs what it waits for.
+A simulation of the same venue stalls in the same way if the clerks are short of a core. That is [180.3](180.3-many-forks-stop-starved-clerks.md), which is fixed. **But it was not the whole cause.** [The next real run](../a-thousand-after-the-stalls.md) kept its logs. Its clerks came through the forks, and the venue refused all the same, because the other members could not fill the blocks. That is [202.1](202.1-forks-make-every-member-fetch-whole-blocks.md). The earlier runs kept no logs, so nobody can say how much of their stalls was which.
 
 My first guess was that a leader waits for batches that its first blocks do not need. A leader that proposes the blocks that are ready was built. It did not help, and it made the test of 160.2 fail.
 

@@ -56,12 +56,12 @@ impl Scouting {
         let mut looked = 0;
         while self.lacked.len() < MOST_LACKED
             && looked < PLACES_PER_LOOK
-            && let Some((brief, empty)) =
+            && let Some((brief, carried)) =
                 follower.brief::<S>(peer, self.next, signers)?.and_then(|it| it.decode())
         {
             let places = brief.walk(&mut self.ends, ledger.cut());
             let given =
-                FxHashSet::from_iter(empty.iter().map(|it| (it.header().publisher, it.header().end())));
+                FxHashSet::from_iter(carried.iter().map(|it| (it.header().publisher, it.header().end())));
             let lacks =
                 |it: &&(NodeId, Sequence)| stream.batch_ending(it.0, it.1).is_none() && !given.contains(it);
             let lacking = Vec::from_iter(places.iter().filter(lacks).take(MOST_LACKED));

@@ -189,6 +189,7 @@ impl Keeper {
             _ if self.replica.has_cut_back() => {}
             Input::Outlook(outlook) => {
                 self.replica.set_roster(Arc::clone(&outlook.roster));
+                self.replica.set_accused(&outlook.accused);
                 if !outlook.peers.iter().map(|it| it.0).eq(self.outlook.peers.iter().map(|it| it.0)) {
                     self.listed_at = Instant::ZERO;
                 }

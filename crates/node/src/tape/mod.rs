@@ -297,7 +297,8 @@ impl Tape {
         if now < self.told_at + TELL_SOONEST {
             return;
         }
-        let news = (core.counters().sessions, core.has_met_peers(), core.roster().number());
+        let counters = core.counters();
+        let news = (counters.sessions + counters.forks, core.has_met_peers(), core.roster().number());
         if news == self.told && now < self.told_at + TELL_EVERY {
             return;
         }

@@ -189,7 +189,7 @@ impl<S: Suite> Replica<S> {
             return false;
         }
         entry.start_at(first);
-        let (bytes, bare_bytes) = entry.encode_after(&self.ledger);
+        let (bytes, bare_bytes) = entry.encode_after(&self.ledger, &self.accused);
         if let Err(error) = self.keep(now, &entry, &bytes, bare_bytes) {
             self.fail(now, &error);
             return false;
