@@ -72,6 +72,18 @@ def ec(*words, unless=None):
     return done.stdout.strip()
 
 
+def submit():
+    """Some removals take the running node of a member that stays, once that has the history."""
+
+    def is_taken(*beside):
+        return ec("venue", "submit", "--venue", "venue.toml", *beside, unless="would be lost") is not None
+
+    def is_taken_at_a_node():
+        return any(is_taken("--config", it) for it in Path().glob("[0-9]*.toml"))
+
+    need(is_taken() or until(is_taken_at_a_node, 90), "a removal")
+
+
 def admit(n, mib=1024, address=None):
     ec("venue", "add", f"n{n}", address or f"127.0.1.{n}:7400", ec("keygen", f"{n}.key"))
     Path(f"{n}.toml").write_text(

@@ -26,7 +26,8 @@ fn the_founders_are_the_clerks_until_a_roster_names_others_and_a_review_shows_ea
     venue.ok("venue submit");
 
     venue.add("f");
-    venue.ok("venue remove c");
+    venue.start("a");
+    venue.remove_beside("a", "c");
     assert_eq!(clerks(&venue), [1, 4, 5]);
     venue.ok("venue export --editable next.toml");
     assert!(venue.fails("venue propose from next.toml").contains("would change nothing"));
@@ -113,7 +114,7 @@ fn a_tape_whose_only_clerk_is_removed_waits_for_the_signers_to_name_its_end() {
     venue.wait_for_tape(&["a", "b"], &["before"]);
     venue.stop("c", "KILL");
     venue.ok("venue clerks a b");
-    venue.ok("venue remove c");
+    venue.remove_beside("a", "c");
     let end = |name| Some(venue.status(name)["tape"].clone()).filter(|it| it["needs_restart"] == true);
     wait_until(|| end("a").zip(end("b")).is_some_and(|(a, b)| a["hash"] == b["hash"]));
 
@@ -232,8 +233,25 @@ fn the_last_founder_is_removed_only_once_a_member_that_stays_has_the_history() {
         assert!(venue.fails(&format!("venue remove a {options}")).contains("a member that stays"));
     }
     venue.start("b");
-    wait_until(|| {
-        venue.status("b")["peers_up"] == 1 && venue.run("venue remove a --config b.toml").status.success()
-    });
+    venue.remove_beside("b", "a");
     venue.wait_for_orders("b", &["old"]);
+}
+
+/// 193.4.
+#[test]
+fn a_founder_with_a_new_disk_does_not_pass_for_one_that_has_the_history() {
+    let mut venue = Venue::started(&["a", "b", "c"]);
+    venue.ok("venue found");
+    venue.publish("a", "old");
+    venue.stop("a", "KILL");
+    std::fs::remove_dir_all(venue.path("a")).unwrap();
+    ["b", "c"].iter().for_each(|name| drop(venue.ok(&format!("venue propose remove {name}"))));
+    venue.ok("venue sign --key venue.toml.key --reviewed-at-node");
+    for options in ["", "--config a.toml", "--config b.toml"] {
+        assert!(venue.fails(&format!("venue submit {options}")).contains("a member that stays"));
+    }
+    venue.start("a");
+    wait_until(|| venue.run("venue submit --config a.toml").status.success());
+    ["b", "c"].iter().for_each(|name| venue.stop(name, "KILL"));
+    venue.wait_for_tape(&["a"], &["old"]);
 }

@@ -88,6 +88,6 @@ fn a_key_that_waited_beside_a_stolen_one_is_never_asked_for() {
 fn submitting_keeps_the_comments_at_the_end_of_the_file() {
     let venue = founded();
     venue.shell("echo '# Ask the desk before any change.' >> venue.toml");
-    ["remove b", "remove c"].iter().for_each(|change| enact(&venue, change));
+    ["remove b", "reseed"].iter().for_each(|change| enact(&venue, change));
     assert_eq!(fs::read_to_string(venue.path("venue.toml")).unwrap().matches("Ask the desk").count(), 1);
 }

@@ -87,9 +87,9 @@ fn a_post_hears_of_signed_rosters_from_its_owner() {
     venue.start("a");
     venue.start_with("post", venue.command("post"));
 
-    for command in ["venue propose remove b", "venue sign --key s.key", "venue submit"] {
-        venue.ok(command);
-    }
+    venue.ok("venue propose remove b");
+    venue.ok("venue sign --key s.key --reviewed-at-node");
+    wait_until(|| venue.run("venue submit --config a.toml").status.success());
     wait_until(|| std::fs::read_to_string(venue.path("post.out")).unwrap().contains("roster 2 "));
 }
 

@@ -373,7 +373,7 @@ fn a_founding_in_a_named_copy_undoes_no_later_change_beside_the_node() {
 }
 
 /// Each has written its request, with these further answers. The first is the signer.
-fn with_tenants(answers: [&str; 3]) -> Venue {
+fn with_tenants<const N: usize>(answers: [&str; N]) -> Venue {
     let venue = Venue::new(&[]);
     for (n, answers) in (1..).zip(answers) {
         let signer = if n == 1 { "--signer" } else { "" };
@@ -401,8 +401,8 @@ fn tenants_that_are_proposed_together_get_the_latest_date() {
 
 #[test]
 fn a_removed_members_request_does_not_admit_it_again() {
-    let venue = with_tenants(["", "", ""]);
-    for change in ["requests --no-probes f1.request f2.request", "remove f2"] {
+    let venue = with_tenants([""; 4]);
+    for change in ["requests --no-probes f1.request f2.request f4.request", "remove f2"] {
         venue.ok(&format!("venue propose {change}"));
         venue.ok("venue sign --provider-asked");
         venue.ok("venue submit");

@@ -78,6 +78,11 @@ impl Venue {
         self.ok("venue submit");
     }
 
+    /// For a removal that only the running node of a member that stays can allow.
+    pub fn remove_beside(&self, node: &str, name: &str) {
+        wait_until(|| self.run(&format!("venue remove {name} --config {node}.toml")).status.success());
+    }
+
     pub fn path(&self, file: impl AsRef<Path>) -> PathBuf {
         self.dir.path().join(file)
     }

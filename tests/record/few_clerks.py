@@ -54,8 +54,8 @@ def hand_out(*some):
 def enact(*words):
     if ec("venue", "propose", *words, unless="this would change nothing") is not None:
         (
-            ec("venue", "sign", "--key", "venue.toml.key", "--accept-late"),
-            ec("venue", "submit"),
+            ec("venue", "sign", "--key", "venue.toml.key", "--accept-late", "--reviewed-at-node"),
+            rig.submit(),
             hand_out(*members),
         )
 

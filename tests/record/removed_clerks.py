@@ -34,7 +34,11 @@ for n in everyone:
 [start(n) for n in everyone], need(ready(*everyone, limit=60), "a cold start")
 need(until(lambda: all(status(n)["tape"]["next"] > 8 for n in everyone), 60), "blocks")
 block(apart([1], everyone)), time.sleep(1)
-[ec("venue", "remove", f"n{n}") for n in (2, 3, 4)], shutil.copy("venue.toml", "venue1.toml")
+[ec("venue", "propose", "remove", f"n{n}") for n in (2, 3, 4)]
+ec("venue", "sign", "--key", "venue.toml.key", "--reviewed-at-node")
+beside_one = "venue", "submit", "--venue", "venue.toml", "--config", "1.toml"
+need(until(lambda: ec(*beside_one, unless="would be lost"), 30), "the removal")
+shutil.copy("venue.toml", "venue1.toml")
 time.sleep(25)
 unlike = [number for number, (a, b) in enumerate(zip(hashes(1), hashes(5), strict=False)) if a != b]
 say("nodes 1 and 5 differ in the blocks", unlike), leave(int(bool(unlike)))

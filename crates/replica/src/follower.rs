@@ -22,6 +22,8 @@ use crate::note::Form;
 use crate::transfer::{Piece, Transfer};
 use crate::vetting::{Signers, VettedBrief};
 
+/// How many members that are no clerks a node asks at once.
+pub(crate) const OTHERS_CALLED: usize = 8;
 const TRY_EVERY: Duration = Duration::from_secs(2);
 const TRY_SOONEST: Duration = Duration::from_millis(100);
 const MOST_TRIED: usize = 4;
@@ -75,6 +77,10 @@ impl Follower {
     pub fn set_peers(&mut self, mut peers: Vec<Peer>) {
         peers.sort_unstable_by_key(|it| (it.round_trip, it.id));
         self.peers = peers;
+    }
+
+    pub fn peers(&self) -> &[Peer] {
+        &self.peers
     }
 
     pub fn take_peers(&mut self) -> Vec<Peer> {
@@ -251,6 +257,12 @@ impl Follower {
         let peer = **free[..among].choose(&mut self.rng)?;
         self.tries += 1;
         Some(peer)
+    }
+
+    /// Up to so many of the peers that fit, by lot.
+    pub fn draw(&mut self, count: usize, fits: impl Fn(&Peer) -> bool) -> Vec<Peer> {
+        let fitting = Vec::from_iter(self.peers.iter().copied().filter(fits));
+        fitting.choose_multiple(&mut self.rng, count).copied().collect()
     }
 
     /// Every clerk that is up, and a few other members, in random order.

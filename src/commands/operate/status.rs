@@ -150,6 +150,9 @@ fn tape(tape: &TapeStatus) -> String {
     if tape.awaited > 0 {
         text += &format!("; it is still fetching {} of the earlier ones", tape.awaited);
     }
+    if tape.behind == Some(true) && next > first && tape.stopped_because.is_none() {
+        text += "; it is still fetching the later ones";
+    }
     for lacked in &tape.missing {
         text += &format!("; it lacks blocks {} to {}, until a peer has them", lacked.start, lacked.end - 1);
     }

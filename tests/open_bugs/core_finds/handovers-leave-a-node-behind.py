@@ -11,7 +11,7 @@ Not in CI: it has not had its 20 runs.
 import os
 import time
 
-from rig import CONTROL, confirm, ec, end, found, need, ready, sh, start, status, stop
+from rig import CONTROL, confirm, ec, end, found, need, ready, sh, start, status, stop, submit
 
 SKIPPED = os.environ.get("SKIPPED") == "1"
 OLD, NEW = (1, 2, 3, 4), (6, 7, 8, 9)
@@ -20,7 +20,7 @@ OLD, NEW = (1, 2, 3, 4), (6, 7, 8, 9)
 def enact(*proposal):
     ec("venue", "propose", *proposal)
     ec("venue", "sign", "--key", "venue.toml.key", "--accept-late", "--reviewed-at-node")
-    ec("venue", "submit", *(("--config", "6.toml") if os.path.exists("6.sock") else ()))
+    submit()
 
 
 def name_clerks(*some):

@@ -527,11 +527,14 @@ impl Keeper {
         let lacked =
             Some(tip.roster.number.max(tip.term().1)).filter(|&it| it > self.outlook.roster.number());
         let lack = lacked.map(|it| format!("it names roster {it}, which this node lacks; start a member that has it, or give this node that venue file"));
+        let behind = Some(!self.replica.is_caught_up() || trouble.is_some() || lack.is_some());
         self.desk.status.store(Arc::new(TapeStatus {
             made_at: Some(now),
             stopped_because: trouble.or(lack),
             disk_fails: self.setup.reader.fails_reads() || self.clerking.has_failed(),
             next: self.replica.ledger().blocks(),
+            behind,
+            yet_to_ask: self.replica.may_gain_from(),
             hash: hex::encode(self.replica.ledger().tip().hash),
             committee: (self.outlook.roster.committees().iter().any(|it| it.restart.is_some()))
                 .then(|| self.replica.ledger().tip().committee),

@@ -17,6 +17,12 @@ pub struct TapeStatus {
     /// Those that are damaged, or that no peer had. It goes on asking for them.
     #[serde(default)]
     pub missing: Vec<std::ops::Range<u64>>,
+    /// Its peers may have later blocks, since it has yet to draw level with them. Release 0.5.0 does not say.
+    #[serde(default)]
+    pub behind: Option<bool>,
+    /// The running peers that it has yet to ask for earlier blocks which it lacks, and has room for.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub yet_to_ask: Vec<NodeId>,
     /// What block `next` will name as its parent.
     pub hash: String,
     /// The committee that made the last block. It is given once the tape has been restarted, for the next restart to name.
@@ -125,6 +131,7 @@ impl TapeStatus {
             first: numbers.start,
             awaited: tape.awaited().count() as u64,
             missing: tape.missing(),
+            behind: Some(self.behind != Some(false) || lag > STOPPED_AFTER && !is_stopped),
             needs_restart: self.needs_restart && is_stopped,
             lag_ms: lag.as_millis() as u64,
             stopped_because: is_stopped.then(|| self.stopped_because.clone().unwrap_or_else(no_quorum)),

@@ -59,3 +59,28 @@ fn the_word_of_a_quorum_is_enough_while_other_members_are_silent_or_lie() {
         assert!(is_caught_up(&venue, 0), "{lies}");
     }
 }
+
+/// 193.4. One member among 60 has the first blocks, and it is no clerk.
+#[test]
+fn a_replica_names_the_peers_that_may_have_more_until_it_has_asked_each() {
+    let (mut venue, holder, new) = (Venue::new(60, 4), 58, 59);
+    venue.nodes[new].replica = None;
+    for node in 0..holder {
+        venue.nodes[node].retention_bytes = 40_000;
+        venue.start(node);
+    }
+    venue.run(4 * SECOND);
+    venue.is_ticking = false;
+    venue.meddler = Box::new(move |_, from, _, note| (from != holder).then_some(note));
+    venue.start(new);
+    venue.run(25 * SECOND);
+    let state = |venue: &Venue| {
+        let node = &venue.nodes[new];
+        (node.replica.as_ref().unwrap().may_gain_from(), node.reader.entry(0).is_ok())
+    };
+    assert_eq!(state(&venue), (vec![evencast_types::NodeId(58)], false));
+    assert!(venue.nodes[new].reader.awaited().is_empty());
+    venue.meddler = Box::new(|_, _, _, note| Some(note));
+    venue.run(18 * SECOND);
+    assert_eq!(state(&venue), (vec![], true));
+}

@@ -1,11 +1,9 @@
 #!/usr/bin/env python3
-"""Bug 193.4: the signers' commands must not remove the only members that hold the history.
+"""new_disk_at_a_founder.py path/to/evencast: no removal takes the only copies of the history (193.4).
 
 The founders are nodes 1 to 4. Nodes 5 to 7 join on slow links, and node 1 gets a new disk and a slow link.
 Those four become the clerks. The signers then remove nodes 2 to 4, beside node 1, again and again until
 that is accepted. With CONTROL=1 node 1 keeps its disk. It needs tc, and takes about two minutes.
-
-Not in CI: it is slow, and has not had its 20 runs.
 """
 
 import subprocess
