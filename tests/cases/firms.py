@@ -7,6 +7,8 @@ import time
 from rig import (
     Link,
     admit,
+    apart,
+    block,
     confirm,
     delay_links,
     ec,
@@ -14,6 +16,7 @@ from rig import (
     new_id,
     nodes,
     ready,
+    sh,
     start,
     status,
     stop,
@@ -93,3 +96,19 @@ def case_stalled_tape_makes_a_node_guess_a_firm():
         events = iter(lambda: subscriber.receive(30), None)
         order = next(it for it in events if isinstance(it, evencast.Order) and it.data == b"buy 10")
     assert (order.firm, set(order.other_firms)) == (None, {1, 2}), order
+
+
+def case_firm_changes_beyond_a_partition():
+    """Nodes 1 to 3 hear a third of the members, and none of the clerks."""
+    near, clerks = (1, 2, 3), (4, 5, 6, 7)
+    draw_up(7, clerks)
+    sh("cp venue.toml own.toml && sed -i s/venue.toml/own.toml/ 1.toml 2.toml 3.toml")
+    start(*near, *clerks), need(ready(*nodes, limit=90), "a cold start")
+    with evencast.Subscriber("unix:3.sock") as subscriber:
+        writer = evencast.Writer("maker", "unix:2.sock", lease_s=60)
+        block(apart(near, clerks)), enact("firm", "n1", "n2"), time.sleep(4)
+        need(not status(3)["health"]["cut_off"], "a node that is not cut off")
+        writer.submit(b"buy 10"), threading.Timer(1, block).start()
+        events = iter(lambda: subscriber.receive(30), None)
+        order = next(it for it in events if isinstance(it, evencast.Order) and it.data == b"buy 10")
+    assert order.firm == 1, order

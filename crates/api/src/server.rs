@@ -221,7 +221,8 @@ impl Server {
             if let Some(usage) = context.silences.meter.poll(context.now, &context.roster.load()) {
                 self.shared.usage.store(Arc::new(usage));
             }
-            context.writer_facts.handle_tick(context.clocks.wall, context.health.cut_off);
+            let silence = context.tape.clerks_silence(evencast_sys::host::clock::mono());
+            context.writer_facts.handle_tick(context.clocks.wall, context.health.cut_off, silence);
             context.old_orders.handle_tick(context.now);
             let restart =
                 context.roster.load().committees().iter().rfind(|it| it.restart.is_some()).map(|it| it.from);

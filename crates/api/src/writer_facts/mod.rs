@@ -27,6 +27,8 @@ const PATIENCE: Duration = Duration::from_secs(10);
 const FARTHEST_AHEAD: Duration = Duration::from_secs(5);
 /// A process that has had no tick for so long has been paused.
 const LONGEST_TICK: Duration = Duration::from_millis(1500);
+/// After a longer silence of the clerks, a whole notice may pass unheard before the next tick.
+const LONGEST_SILENCE: Duration = Firms::NOTICE.saturating_sub(crate::server::TICK);
 
 /// A publisher, and the first and last of some rosters.
 type Span = (NodeId, u32, u32);
@@ -55,7 +57,7 @@ pub struct WriterFacts {
     kept: Mutex<KeptTimes>,
     /// The last lack of each kind that an order has waited for, and since when.
     lacks: Mutex<Vec<(Lack, WallTime)>>,
-    /// The first and last tick of the present spell in which the node has run, and has not been cut off.
+    /// The first and last tick of the present spell in which the node has run, and has heard the members and the clerks.
     contact: Mutex<(WallTime, WallTime)>,
     aliases: Mutex<FxHashMap<Span, Vec<NodeId>>>,
 }
@@ -81,9 +83,9 @@ impl WriterFacts {
         }
     }
 
-    pub fn handle_tick(&self, now: WallTime, is_cut_off: bool) {
+    pub fn handle_tick(&self, now: WallTime, is_cut_off: bool, clerks_silence: Duration) {
         let (first, last) = &mut *lock(&self.contact);
-        if is_cut_off || now < *last || *last + LONGEST_TICK < now {
+        if is_cut_off || clerks_silence > LONGEST_SILENCE || now < *last || *last + LONGEST_TICK < now {
             *first = now;
         }
         *last = now;

@@ -76,7 +76,9 @@ impl Node {
     }
 
     fn tick(&self, seconds: std::ops::RangeInclusive<u64>, is_cut_off: bool) {
-        seconds.for_each(|it| self.facts.handle_tick(WallTime::from_nanos(it * SECOND), is_cut_off));
+        for second in seconds {
+            self.facts.handle_tick(WallTime::from_nanos(second * SECOND), is_cut_off, Duration::ZERO);
+        }
     }
 
     fn on_wire(wire: u8, roster_number: u32, blocks: u64) -> Self {
@@ -265,13 +267,22 @@ fn an_order_that_the_node_had_missed_waits_for_a_missed_roster_however_long_the_
     }
 }
 
-/// The node heard a third of the members throughout a partition. That has just ended, and the roster is yet to come.
+/// 190.3. The node heard a third of the members throughout a partition. That has just ended, and the roster is yet to come.
 #[test]
-#[should_panic(expected = "open bug 190.3")]
 fn a_live_order_from_beyond_a_partition_has_no_firm_of_a_roster_that_has_ended() {
     let node = Node::with_notice(0, 50);
-    node.tick(51..=130, false);
-    assert_ne!(node.firm(2, [10, 130, 130]), Some(2), "open bug 190.3");
+    for second in 51..130 {
+        node.facts.handle_tick(
+            WallTime::from_nanos(second * SECOND),
+            false,
+            Duration::from_secs(second - 50),
+        );
+    }
+    node.tick(130..=130, false);
+    assert_eq!(node.firm(2, [10, 130, 130]), None);
+    node.take_roster(1);
+    node.grow(130);
+    assert_eq!(node.firm(2, [10, 130, 130]), Some(1));
 }
 
 fn firms_around_the_change(node: &Node) -> [Option<u16>; 4] {

@@ -16,6 +16,7 @@ use evencast_types::{Instant, NodeId, Now, Roster, Sequence, WallTime};
 
 use super::at_hand::AtHand;
 use super::clerking::Clerking;
+use super::contact::Contact;
 use super::finality_feed::FinalityFeed;
 use super::hearsay::Hearsay;
 use super::lateness::Lateness;
@@ -78,6 +79,7 @@ pub(super) struct Keeper {
     knows_time: bool,
     /// When the tape's end last was long past, by this node's time.
     stale_at: Instant,
+    contact: Contact,
     claims: Claims,
     hearsay: Hearsay,
     /// This node's last claim, when it was made, and how many peers were up.
@@ -149,6 +151,7 @@ impl Keeper {
             clerking: Clerking::new(replica.ledger()),
             knows_time: false,
             stale_at: now,
+            contact: Contact::default(),
             time: clock_file::recall(&setup.clock_file, setup.clocks.of_host(machine.now())),
             setup,
             desk,
@@ -252,7 +255,10 @@ impl Keeper {
                     self.handle_claim(from, micros, true);
                 }
             }
-            Note::Time { .. } if is_clerk(from) => self.time.handle_note(arrived, from, note),
+            Note::Time { .. } if is_clerk(from) => {
+                self.contact.handle_answer(arrived.mono, from);
+                self.time.handle_note(arrived, from, note)
+            }
             Note::Reach { micros, takes_short_handed } => self.handle_claim(from, micros, takes_short_handed),
             Note::Starved => self.hearsay.handle_starved(arrived.mono, from),
             note => self.replica.handle_note(self.machine.now().mono, from, note),
@@ -431,10 +437,11 @@ impl Keeper {
         // Clerks that starve say so in their answers, and a late order may mean that a route has changed.
         let is_at_rest = self.setup.reader.lag(now) < LEVEL_WITHIN && !self.terms.is_placed_late;
         let parts = self.parts().filter(|_| is_at_rest).unwrap_or(1);
-        self.desk.send(
-            Voice::Replica,
-            self.time.poll_asks(now, me, clerks, parts).into_iter().map(|to| (to, ask.encode().into())),
-        );
+        let (heard_at, next) = self.contact.poll(now, me, &timekeepers, self.setup.reader.lag(now));
+        self.setup.reader.set_clerks_heard_at(heard_at);
+        let mut asked = self.time.poll_asks(now, me, clerks, parts);
+        asked.extend(next.filter(|it| !asked.contains(it)));
+        self.desk.send(Voice::Replica, asked.into_iter().map(|to| (to, ask.encode().into())));
         let offset_ns = setting.offset_ns;
         if (clocks.replace_setting(setting) == 0) != (offset_ns == 0) {
             match offset_ns {

@@ -9,6 +9,7 @@ mod clerk_socket;
 mod clerk_thread;
 mod clerking;
 mod clock_file;
+mod contact;
 mod finality_feed;
 mod gleaning;
 mod hearsay;

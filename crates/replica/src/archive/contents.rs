@@ -68,6 +68,8 @@ pub(super) struct Contents {
     pub young_from: Option<u64>,
     /// It leapt over these, and no peer had them. Readers are told that they are too old, and not that they are damaged.
     pub gone: Ranges,
+    /// None where nobody listens for them, as at an archive.
+    pub clerks_heard_at: Option<Instant>,
     /// The first block that only peers may have as yet.
     pub withheld: u64,
     /// The first that nobody may have, since a restart has given it up or may have.

@@ -61,6 +61,15 @@ impl Reader {
         now - self.lock().grown_at > STOPPED_AFTER / 2
     }
 
+    /// How long the node has had neither a new block nor answers from a third of the clerks.
+    pub fn clerks_silence(&self, now: Instant) -> Duration {
+        self.lock().clerks_heard_at.map_or(Duration::ZERO, |it| now - it)
+    }
+
+    pub fn set_clerks_heard_at(&self, at: Instant) {
+        self.lock().clerks_heard_at = Some(at);
+    }
+
     pub fn set_lag(&self, now: Instant, lag: Duration) {
         let mut contents = self.lock();
         (contents.ended_at, contents.grown_at) = (now - lag, now);

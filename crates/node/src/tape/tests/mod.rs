@@ -201,6 +201,21 @@ fn a_member_learns_from_a_third_of_the_clerks_that_they_starve_but_not_of_a_lost
     }));
 }
 
+/// 190.3.
+#[test]
+fn a_member_keeps_word_of_a_stopped_tape_while_a_third_of_the_clerks_answer_and_no_longer() {
+    let mut venue = Venue::found(0, 6, AMPLE);
+    venue.name_clerks(&[0, 1, 2, 3]);
+    venue.run(5000);
+    let is_silent = |it: &mut Venue| {
+        it.hosts[4].process.as_ref().unwrap().reader.clerks_silence(it.now().mono).as_millis() > 2000
+    };
+    (0..2).for_each(|at| venue.hosts[at].process = None);
+    assert!(!venue.run_until(20, is_silent));
+    venue.hosts[2].process = None;
+    assert!(venue.run_until(3, is_silent));
+}
+
 #[test]
 #[should_panic(expected = "limit 83.1")]
 fn no_block_is_made_again_when_every_disk_that_had_it_is_restored_from_a_backup() {
