@@ -5,22 +5,45 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use evencast_client::{Message, Positions};
 use evencast_proto::Final;
+use evencast_replica::STOPPED_AFTER;
 use evencast_store::Reader;
+use evencast_sys::host::clock;
 use evencast_types::{NodeId, Sequence};
 use rustc_hash::FxHashMap;
 
-/// By publisher, where its chain ends on the tape.
-pub struct FinalEnds(Box<[AtomicU64]>);
+/// Three seconds' worth. The core is not so far behind the tape in ordinary running.
+const MOST_UNTOLD_BLOCKS: u64 = 60;
+
+pub struct FinalEnds {
+    /// By publisher, where its chain ends on the tape.
+    ends: Box<[AtomicU64]>,
+    blocks: AtomicU64,
+}
 
 impl Default for FinalEnds {
     fn default() -> Self {
-        Self((0..=u16::MAX).map(|_| AtomicU64::new(0)).collect())
+        Self { ends: (0..=u16::MAX).map(|_| AtomicU64::new(0)).collect(), blocks: AtomicU64::new(0) }
     }
 }
 
 impl FinalEnds {
     pub fn handle_final(&self, news: &Final) {
-        news.links.iter().for_each(|it| self.0[it.publisher.index()].store(it.place.end.0, SeqCst));
+        for link in &news.links {
+            self.ends[link.publisher.index()].store(link.place.end.0, SeqCst);
+        }
+        self.blocks.fetch_max(news.blocks, SeqCst);
+    }
+
+    pub fn of(&self, publisher: NodeId) -> u64 {
+        self.ends[publisher.index()].load(SeqCst)
+    }
+
+    /// Whether the tape is running, and these are its latest ends.
+    pub fn are_current(&self, tape: &evencast_replica::Reader) -> bool {
+        let blocks = self.blocks.load(SeqCst);
+        blocks > 0
+            && blocks + MOST_UNTOLD_BLOCKS >= tape.shown_end()
+            && tape.lag(clock::mono()) < STOPPED_AFTER
     }
 }
 
@@ -36,7 +59,7 @@ impl Finality {
 
     /// Whether a subscriber that has come through `end` to `next` can no longer be told to abandon what lies before `end`.
     pub fn stands(&self, publisher: NodeId, (end, next): (u64, u64), log: &Reader) -> bool {
-        let taped = self.ends.0[publisher.index()].load(SeqCst);
+        let taped = self.ends.of(publisher);
         if taped < end {
             // The tape forgets a chain that it has closed.
             return log.refused(publisher).is_some_and(|(it, last)| it.end == Sequence::MAX && end <= last.0);
@@ -48,8 +71,7 @@ impl Finality {
     pub fn news(&mut self, positions: impl Iterator<Item = (NodeId, u64)>, log: &Reader) -> Option<Message> {
         let mut cursor = Positions::new();
         for (publisher, next) in positions {
-            let (end, told) =
-                (self.ends.0[publisher.index()].load(SeqCst), self.told.entry(publisher).or_default());
+            let (end, told) = (self.ends.of(publisher), self.told.entry(publisher).or_default());
             if end.min(next) != *told && is_on_the_tapes_chain(publisher, Sequence(next), Sequence(end), log)
             {
                 *told = end.min(next);

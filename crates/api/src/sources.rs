@@ -15,6 +15,7 @@ use crate::writer_facts::WriterFacts;
 
 pub struct Sources {
     pub log: Reader,
+    pub tape: evencast_replica::Reader,
     pub tally: Arc<Tally>,
     pub roster: Arc<ArcSwap<Roster>>,
     pub venue_clock: VenueClock,
@@ -27,6 +28,7 @@ impl Sources {
     pub fn of(context: &Context) -> Self {
         Self {
             log: context.log.clone(),
+            tape: context.tape.clone(),
             tally: Arc::clone(&context.tally),
             roster: Arc::clone(&context.roster),
             venue_clock: Arc::clone(&context.venue_clock),

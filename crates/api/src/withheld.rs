@@ -3,17 +3,21 @@
 //! has been abandoned. The publisher's later orders wait behind that. See `journal/withholding-a-copy.md`.
 //!
 //! Any subscriber waits in the same way for a writer's order whose firm the node's tape has yet to show.
+//!
+//! And it waits for an opening until that is on the tape, as the publisher itself does. A subscriber that has followed an
+//! opening which is then given up must subscribe anew, and a false member could make it do so all the time.
 
 use std::sync::Arc;
 
 use evencast_client::{Event, Positions};
-use evencast_proto::batch::Batch;
+use evencast_proto::batch::{Batch, Place};
 use evencast_proto::store::{Record, Unreadable};
 use evencast_store::Reader;
 use evencast_types::{Act, Arrival, NodeId, Sequence, WallTime, WriterName, WriterTag};
 use rustc_hash::FxHashMap;
 
 use crate::feed::Feed;
+use crate::finality::FinalEnds;
 use crate::sources::Sources;
 use crate::tape::VenueClock;
 use crate::writer_facts::{Subject, WriterFacts};
@@ -29,11 +33,20 @@ type Doubt = (NodeId, u64);
 enum Wait {
     FirstCopy(Doubt),
     Firm(Subject),
+    Opening {
+        /// Where the publisher's chain ended on the tape when the wait began.
+        taped: u64,
+        /// The opening's own, unless later batches have been held behind it.
+        place: Option<Place>,
+    },
 }
 
 pub struct Withheld {
     facts: Arc<WriterFacts>,
     clock: VenueClock,
+    log: Reader,
+    tape: evencast_replica::Reader,
+    final_ends: Arc<FinalEnds>,
     /// What the subscriber read before it came, and cannot account for. Any of it may be a first copy.
     unknown: Vec<Doubt>,
     /// The last turn that each publisher has shown of a writer. None if the subscriber keeps track of that itself.
@@ -44,22 +57,57 @@ pub struct Withheld {
 
 impl Withheld {
     pub fn new(sources: &Sources, unknown: Positions, matches_copies: bool) -> Self {
-        let shown = (!matches_copies).then(FxHashMap::default);
-        let (facts, clock) = (Arc::clone(&sources.writer_facts), Arc::clone(&sources.venue_clock));
-        Self { facts, clock, unknown: unknown.into_iter().collect(), shown, held: FxHashMap::default() }
+        Self {
+            facts: Arc::clone(&sources.writer_facts),
+            clock: Arc::clone(&sources.venue_clock),
+            log: sources.log.clone(),
+            tape: sources.tape.clone(),
+            final_ends: Arc::clone(&sources.final_ends),
+            unknown: unknown.into_iter().collect(),
+            shown: (!matches_copies).then(FxHashMap::default),
+            held: FxHashMap::default(),
+        }
     }
 
     /// Whether a publisher has yet to catch up.
     pub fn is_due(&self) -> bool {
-        self.held.values().any(Option::is_none)
+        self.held.iter().any(|(&publisher, awaited)| match awaited {
+            Some(Wait::Opening { taped, .. }) => *taped != self.final_ends.of(publisher),
+            _ => awaited.is_none(),
+        })
+    }
+
+    /// The openings that the tape has just got, with nothing held behind them. They go before the tail's next records,
+    /// so that their publishers' first orders are live. It may read the disk.
+    pub fn take_openings(&mut self, feed: &Feed) -> Vec<Record> {
+        let mut openings = Vec::new();
+        self.held.retain(|&publisher, awaited| {
+            let end = self.final_ends.of(publisher);
+            let Some(Wait::Opening { place, .. }) =
+                awaited.take_if(|it| matches!(*it, Wait::Opening { taped, .. } if taped != end))
+            else {
+                return true;
+            };
+            let next = self.log.batch_after(publisher, Sequence(feed.position(publisher))).ok().flatten();
+            let is_it = |it: &Batch| Some(it.receipt().place()) == place && it.header().end().0 <= end;
+            let Some(batch) = next.filter(is_it) else { return true };
+            openings.push(Record::Batch { batch, arrived: (self.clock)().wall, arrival: Arrival::Replayed });
+            false
+        });
+        openings
     }
 
     /// Whether a record of the log's tail may be shown now. If not, [`catch_up`](Self::catch_up) gives it later.
     pub fn admit(&mut self, record: &Record, feed: &Feed) -> bool {
         match record {
-            Record::Batch { batch, arrived, .. } => {
-                !self.held.contains_key(&batch.header().publisher) && self.admit_batch(batch, *arrived, feed)
-            }
+            Record::Batch { batch, arrived, .. } => match self.held.get_mut(&batch.header().publisher) {
+                None => self.admit_batch(batch, *arrived, feed),
+                Some(Some(Wait::Opening { place, .. })) => {
+                    *place = None;
+                    false
+                }
+                Some(_) => false,
+            },
             _ => record.closes().is_none_or(|(publisher, end)| {
                 !self.held.contains_key(&publisher) || end.0 <= feed.position(publisher)
             }),
@@ -67,10 +115,21 @@ impl Withheld {
     }
 
     fn admit_batch(&mut self, batch: &Batch, arrived: WallTime, feed: &Feed) -> bool {
+        let (header, publisher) = (batch.header(), batch.header().publisher);
+        if header.is_opening()
+            && let taped = self.final_ends.of(publisher)
+            && taped.max(feed.position(publisher)) < header.end().0
+            && self.may_be_taped_soon(publisher)
+        {
+            // One that has orders takes the longer way, on which they are admitted.
+            let place = (header.count == 0).then(|| batch.receipt().place());
+            self.held.insert(publisher, Some(Wait::Opening { taped, place }));
+            return false;
+        }
         if !batch.has_writers() {
             return true;
         }
-        let (publisher, subject) = (batch.header().publisher, Subject::of(batch, arrived));
+        let subject = Subject::of(batch, arrived);
         if self.facts.must_wait(subject, (self.clock)().wall) {
             self.held.insert(publisher, Some(Wait::Firm(subject)));
             return false;
@@ -104,6 +163,11 @@ impl Withheld {
         true
     }
 
+    /// The tape forgets a chain that it has closed. And a node whose tape is behind still shows orders.
+    fn may_be_taped_soon(&self, publisher: NodeId) -> bool {
+        self.final_ends.are_current(&self.tape) && !is_closed(publisher, &self.log)
+    }
+
     /// Where the subscriber may have had that turn from another of the firm's nodes.
     fn first_copy(&self, publisher: NodeId, writer: Writer, turn: u64) -> Option<Doubt> {
         let shown = self.shown.iter().filter_map(|it| it.get(&writer)).flatten();
@@ -131,28 +195,30 @@ impl Withheld {
                 !copies.is_empty()
             });
         }
-        for awaited in self.held.values_mut() {
+        let mut held = std::mem::take(&mut self.held);
+        for (&publisher, awaited) in &mut held {
             awaited.take_if(|it| match *it {
+                Wait::Opening { .. } => !self.may_be_taped_soon(publisher),
                 Wait::FirstCopy(doubt) => new_end(doubt) != Some(doubt.1),
                 Wait::Firm(subject) => !self.facts.must_wait(subject, (self.clock)().wall),
             });
         }
+        self.held = held;
     }
 
     /// Adds the next records of one publisher that waits no longer. It reads the disk.
     pub fn catch_up(
         &mut self,
         records: &mut Vec<Record>,
-        log: &Reader,
         feed: &Feed,
         now: WallTime,
     ) -> Result<(), Unreadable> {
         let Some((&publisher, _)) = self.held.iter().find(|it| it.1.is_none()) else { return Ok(()) };
         let mut next = Sequence(feed.position(publisher));
         for _ in 0..BATCHES_PER_TURN {
-            let Some(batch) = log.batch_after(publisher, next)? else {
+            let Some(batch) = self.log.batch_after(publisher, next)? else {
                 let is_its_own = |it: &Record| it.closes().is_some_and(|it| it.0 == publisher);
-                records.extend(log.closings().into_iter().filter(is_its_own));
+                records.extend(self.log.closings().into_iter().filter(is_its_own));
                 self.held.remove(&publisher);
                 break;
             };
@@ -165,4 +231,8 @@ impl Withheld {
         }
         Ok(())
     }
+}
+
+fn is_closed(publisher: NodeId, log: &Reader) -> bool {
+    log.refused(publisher).is_some_and(|(it, _)| it.end == Sequence::MAX)
 }

@@ -11,6 +11,7 @@ mod feed;
 mod guards;
 mod holders;
 mod old_orders;
+mod openings;
 mod pool;
 mod publishing;
 mod rig;

@@ -142,6 +142,13 @@ impl Rig {
         self.core().link().handle_final(&evencast_proto::Final { links, ..Default::default() });
     }
 
+    /// From now on the tape seems to be running, however slow the test is, or else to have stopped.
+    pub fn set_tape_running(&self, is_running: bool) {
+        let (now, hour) = (evencast_sys::host::clock::mono(), Duration::from_secs(3600));
+        self.settings.tape.reader.set_lag(now + hour, if is_running { Duration::ZERO } else { 2 * hour });
+        self.core().link().handle_final(&evencast_proto::Final { blocks: 1, ..Default::default() });
+    }
+
     pub fn address(&self) -> std::net::SocketAddr {
         let Endpoint::Tcp(address) = self.target.endpoint else { panic!("this rig has no TCP port") };
         address
