@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 pub use self::handovers::Handovers;
 pub use self::letters::{Contact, Letters, is_letter};
 use self::poll::{Poll, Sample};
-use self::transfer::{Fetch, HANDOVERS, Shelf};
+use self::transfer::{Fetch, HANDOVERS, Shelf, WINDOWS_AT_ONCE};
 use self::turns::Turns;
 use crate::amendment::Amendment;
 use crate::chain::{Chain, Refusal};
@@ -77,13 +77,23 @@ pub fn has_rosters_question() -> Vec<u8> {
     encode(&Note::Ask { number: 0 })
 }
 
+/// What is being fetched from one peer.
+struct Walk {
+    fetch: Fetch,
+    /// The last roster that the peer has said it holds.
+    last: u32,
+    /// A large amendment that has come, with the number that was asked for. The small ones after it share its poll, since
+    /// they may be urgent.
+    before: Option<(u32, Vec<Amendment>)>,
+}
+
 pub struct Gossip {
     chain: Chain,
     shelf: Shelf,
     peers: Vec<NodeId>,
     rng: ChaCha8Rng,
     /// A peer has one fetch or one poll at most, so a peer that stalls holds up no other.
-    fetches: BTreeMap<NodeId, Fetch>,
+    fetches: BTreeMap<NodeId, Walk>,
     polls: BTreeMap<NodeId, Poll>,
     sample: Sample,
     /// The peer of this round. It may begin a large fetch out of turn, however many others wait.
@@ -188,7 +198,7 @@ impl Gossip {
             self.peers.dedup();
             self.shelf.stock(&self.chain);
             self.polls.retain(|_, poll| poll.tip().number > number);
-            self.fetches.retain(|_, fetch| !(before + 1..=number).contains(&fetch.first));
+            self.fetches.retain(|_, walk| !(before + 1..=number).contains(&walk.fetch.first));
             self.turns = Turns::default();
             self.has_news = true;
         }
@@ -232,7 +242,8 @@ impl Gossip {
 
     pub fn timeout(&self) -> Instant {
         let news = self.has_news.then(|| self.told_news.map_or(Instant::ZERO, |at| at + NEWS_EVERY));
-        let (fetches, polls) = (self.fetches.values().map(|it| it.due), self.polls.values().map(|it| it.due));
+        let (fetches, polls) =
+            (self.fetches.values().map(|it| it.fetch.due), self.polls.values().map(|it| it.due));
         fetches.chain(polls).chain(news).fold(self.next_round, Instant::min)
     }
 
@@ -261,14 +272,19 @@ impl Gossip {
             (self.has_news, self.is_source_of_news, self.told_news) = (false, false, Some(now));
             self.peers = self.chain.terms().ids().collect();
         }
-        self.fetches.retain(|_, fetch| now < fetch.due || !fetch.is_hopeless());
-        for (&peer, fetch) in self.fetches.iter_mut().filter(|(_, fetch)| now >= fetch.due) {
-            self.notes.push_back((peer, encode(&fetch.ask(now))));
+        let is_over = |Walk { fetch, before, .. }: &Walk| {
+            now >= fetch.due && fetch.is_hopeless() || before.is_some() && now >= fetch.began + 2 * PATIENCE
+        };
+        let ended = Vec::from_iter(self.fetches.extract_if(.., |_, walk| is_over(walk)));
+        let settled = ended.into_iter().map(|(peer, walk)| self.end_walk(now, peer, walk, Vec::new()));
+        let outcome = settled.fold(Ok(()), Result::and);
+        for (&peer, Walk { fetch, .. }) in self.fetches.iter_mut().filter(|it| now >= it.1.fetch.due) {
+            self.notes.extend(fetch.ask(now, WINDOWS_AT_ONCE).iter().map(|want| (peer, encode(want))));
         }
         for poll in self.polls.values_mut().filter(|poll| now >= poll.due) {
             self.notes.extend(poll.ask(now));
         }
-        self.close_polls(now)
+        outcome.and(self.close_polls(now))
     }
 
     /// For a peer's `Gossip`. It must go authenticated, and may be lost.
@@ -290,7 +306,7 @@ impl Gossip {
             && !self.shelf.handovers.lacking(&self.chain).is_empty()
         {
             let mut fetch = Fetch::new(now, HANDOVERS);
-            self.send(peer, &fetch.ask(now));
+            self.ask(now, peer, &mut fetch);
             (self.sought_in, self.seeking) = (self.rounds, Some((peer, fetch)));
         }
     }
@@ -302,7 +318,7 @@ impl Gossip {
             return self.shelf.handovers.merge(&Handovers::decode(whole), &self.chain);
         }
         if fetch.needs_asking() {
-            self.send(from, &fetch.ask(now));
+            self.ask(now, from, &mut fetch);
         }
         self.seeking = Some((from, fetch));
     }
@@ -333,49 +349,77 @@ impl Gossip {
         self.send(peer, &Note::Have { tip: self.tip_up_to(u32::MAX), is_answer });
     }
 
+    fn ask(&mut self, now: Instant, peer: NodeId, fetch: &mut Fetch) {
+        self.notes.extend(fetch.ask(now, WINDOWS_AT_ONCE).iter().map(|want| (peer, encode(want))));
+    }
+
     /// A roster whose number this node has is fetched too if it differs, since it may prove a fork.
     fn fetch(&mut self, now: Instant, peer: NodeId, theirs: Tip) {
-        let is_busy = self.fetches.contains_key(&peer) || self.polls.contains_key(&peer);
-        if !is_busy && !self.has(theirs) && self.polls.values().all(|it| it.tip() != theirs) {
-            self.fetch_from(now, peer, theirs.number.min(self.chain.number() + 1));
+        if let Some(walk) = self.fetches.get_mut(&peer) {
+            walk.last = walk.last.max(theirs.number);
+        } else if !self.polls.contains_key(&peer)
+            && !self.has(theirs)
+            && self.polls.values().all(|it| it.tip() != theirs)
+        {
+            let fetch = Fetch::new(now, theirs.number.min(self.chain.number() + 1));
+            self.begin_walk(now, peer, Walk { fetch, last: theirs.number, before: None });
         }
     }
 
-    fn fetch_from(&mut self, now: Instant, peer: NodeId, first: u32) {
-        let mut fetch = Fetch::new(now, first);
-        self.send(peer, &fetch.ask(now));
-        self.fetches.insert(peer, fetch);
+    fn begin_walk(&mut self, now: Instant, peer: NodeId, mut walk: Walk) {
+        self.ask(now, peer, &mut walk.fetch);
+        self.fetches.insert(peer, walk);
     }
 
     fn handle_piece(
         &mut self,
         now: Instant,
         from: NodeId,
-        (first, offset, total): (u32, u32, u32),
+        place: (u32, u32, u32),
         bytes: &[u8],
     ) -> Result<(), Refusal> {
-        let Some(mut fetch) = self.fetches.remove(&from) else { return Ok(()) };
-        let was_large = fetch.is_large();
-        let is_taken = fetch.take((first, offset, total), bytes);
-        if fetch.is_large() && !was_large && !self.make_room(now, from) {
+        let Some(mut walk) = self.fetches.remove(&from) else { return Ok(()) };
+        let was_large = walk.fetch.is_large();
+        walk.fetch.take(place, bytes);
+        if walk.fetch.is_large() && !was_large && (walk.before.is_some() || !self.make_room(now, from)) {
+            return self.end_walk(now, from, walk, Vec::new());
+        }
+        let Some(amendments) = walk.fetch.amendments() else {
+            if walk.fetch.needs_asking() {
+                self.ask(now, from, &mut walk.fetch);
+            }
+            self.fetches.insert(from, walk);
             return Ok(());
+        };
+        match &amendments[..] {
+            [large] if was_large && large.number < walk.last && self.chain.endorsers(large).is_ok() => {
+                let fetch = Fetch::new(now, large.number + 1);
+                let before = Some((walk.fetch.first, amendments));
+                self.begin_walk(now, from, Walk { fetch, before, ..walk });
+                Ok(())
+            }
+            _ => self.end_walk(now, from, walk, amendments),
         }
-        if let Some(amendments) = fetch.amendments() {
-            return self.consider(now, from, fetch.first, amendments);
-        }
-        if is_taken && fetch.needs_asking() {
-            self.send(from, &fetch.ask(now));
-        }
-        self.fetches.insert(from, fetch);
-        Ok(())
+    }
+
+    fn end_walk(
+        &mut self,
+        now: Instant,
+        from: NodeId,
+        walk: Walk,
+        last: Vec<Amendment>,
+    ) -> Result<(), Refusal> {
+        let (first, mut amendments) = walk.before.unwrap_or((walk.fetch.first, Vec::new()));
+        amendments.extend(last);
+        self.consider(now, from, first, amendments)
     }
 
     /// Says whether `peer` may begin a large fetch. The slowest gives way, so that stalling holds no place for long.
     fn make_room(&mut self, now: Instant, peer: NodeId) -> bool {
         let may_begin = self.trusts_peers || self.drawn == Some(peer) || self.turns.take(peer);
-        let large = || self.fetches.iter().filter(|(_, fetch)| fetch.is_large());
+        let large = || self.fetches.iter().filter(|(_, walk)| walk.fetch.is_large());
         if may_begin && large().count() >= MOST_LARGE_FETCHES {
-            let slowest = large().min_by_key(|(_, fetch)| fetch.bytes_per_s(now)).map(|(&peer, _)| peer);
+            let slowest = large().min_by_key(|(_, walk)| walk.fetch.bytes_per_s(now)).map(|(&peer, _)| peer);
             self.fetches.retain(|&peer, _| Some(peer) != slowest);
         }
         may_begin
@@ -393,7 +437,7 @@ impl Gossip {
         let endorsed = self.chain.endorsers(next);
         if matches!(endorsed, Err(Refusal::Detached { .. })) && first > 1 {
             // The chains part at an earlier roster, and only that one can prove it.
-            self.fetch_from(now, from, first - 1);
+            self.begin_walk(now, from, Walk { fetch: Fetch::new(now, first - 1), last: 0, before: None });
         }
         endorsed?;
         if self.trusts_peers {

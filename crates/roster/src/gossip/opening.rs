@@ -10,46 +10,33 @@ use rand::Rng;
 use super::Contact;
 use crate::chain::Chain;
 
-/// Letters that are read or served in a round, for each kind of writer.
+/// Letters that are read or served in a round, for known keys, for strangers, and for the answers to each recall.
 const BUDGET: u32 = 256;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Writer {
-    /// It repeats the token of this node's question, which a stranger cannot guess.
-    Asked,
-    /// A member, or one of this node's posts.
-    Known,
-    Stranger,
-}
-
 #[derive(Default)]
-pub(super) struct Budgets([Budget; 3]);
-
-#[derive(Default)]
-struct Budget {
+pub(super) struct Budget {
     spent: u32,
     /// The letters of this round, and of the last.
     came: u32,
     came_before: u32,
 }
 
-impl Budgets {
+impl Budget {
     pub fn renew(&mut self) {
-        self.0 = self.0.each_ref().map(|it| Budget { came_before: it.came, ..Budget::default() });
+        *self = Self { came_before: self.came, ..Self::default() };
     }
 
     /// In a flood it draws lots, so that a letter has its chance however late in the round it comes.
-    pub fn admits(&mut self, writer: Writer, rng: &mut impl Rng) -> bool {
-        let budget = &mut self.0[writer as usize];
-        budget.came = budget.came.saturating_add(1);
-        let is_admitted = budget.spent < BUDGET
-            && (budget.came_before <= BUDGET || rng.random_ratio(BUDGET, budget.came_before));
-        budget.spent += u32::from(is_admitted);
+    pub fn admits(&mut self, rng: &mut impl Rng) -> bool {
+        self.came = self.came.saturating_add(1);
+        let is_admitted =
+            self.spent < BUDGET && (self.came_before <= BUDGET || rng.random_ratio(BUDGET, self.came_before));
+        self.spent += u32::from(is_admitted);
         is_admitted
     }
 
-    pub fn spend(&mut self, writer: Writer) {
-        self.0[writer as usize].spent += 1;
+    pub fn spend(&mut self) {
+        self.spent += 1;
     }
 }
 
