@@ -99,6 +99,17 @@ fn a_removal_that_submit_may_refuse_holds_up_no_revocation() {
     assert!(sign_and_submit(&venue, "proposal.toml").contains("roster 4"));
 }
 
+/// 200.1.
+#[test]
+fn a_switch_of_wire_that_submit_may_refuse_holds_up_no_revocation() {
+    let venue = switching_at_a_block();
+    venue.ok("venue wire 5 --at-block 9900000 --out switch.toml");
+    sign(&venue, "switch.toml", &["s1", "s2", "s3"]);
+    assert!(venue.ok("venue sign switch.toml --key s1.key").contains("did NOT sign"));
+    revoke(&venue, "b");
+    assert!(sign_and_submit(&venue, "proposal.toml").contains("roster 4"));
+}
+
 #[test]
 fn a_revocation_does_not_carry_a_removal_that_nobody_signed() {
     let venue = founded();

@@ -45,7 +45,9 @@ pub fn check(
         }
     }
     match step {
-        Step::Draft | Step::Signature => Ok(()),
-        Step::Review | Step::Enactment => wire_switch::check_members_can_follow(node, &now, &next),
+        Step::Draft => Ok(()),
+        // An only signer knows that nobody else holds what it has signed, and can sign another roster `--instead`.
+        Step::Signature if node.is_none() && chain.terms().signers().threshold == 1 => Ok(()),
+        _ => wire_switch::check_members_can_follow(node, &now, &next),
     }
 }
