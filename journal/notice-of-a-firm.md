@@ -18,9 +18,25 @@ Only the last was built.
 
 The firms at an instant follow from the blocks that ended 3 s before it. In ordinary running a node has those, so it knows the firm exactly, and no live order waits, even while its firm changes. Before, those orders waited for their blocks.
 
-A node lacks those blocks in two cases. If it has been started, paused or cut off within the last 3 s, a writer's order waits for them. Otherwise the tape itself has stalled, and the order is shown at once, unless the node's roster changes its publisher's firm. That rests on gossip, which has then had 3 s, or three rounds, to bring the roster. The alternative was to hold every writer's order for 10 s at each outage of the clerks.
+A node lacks those blocks in two cases. If it has been started, paused, cut off or out of touch with the clerks within the last 3 s, a writer's order waits for them. Otherwise the tape itself has stalled, and the order is shown at once, unless the node's roster changes its publisher's firm. That rests on gossip, which has then had 3 s, or three rounds, to bring the roster. The alternative was to hold every writer's order for 10 s at each outage of the clerks.
 
 A node tells a writer of its new firm only once that has taken effect, since the tape would fence what the writer sent sooner. A writer that asks during the notice waits for the answer. Its later requests wait too, because the released Python library takes an answer that overtakes that one for a sign of an older node. The firms of the tape's first block need no notice.
+
+## When the tape is out of sight
+
+A node that hears a third of the members is not cut off, yet the tape may be going on beyond a partition ([190.3](bugs/190.3-a-live-order-just-after-a-partition.md)). Only the last option was built.
+
+| Option | Why not |
+|---|---|
+| Every writer's order waits 3 s while the tape is stalled | One slow leader would make them all late, and a longer partition would still give the former firm |
+| An order waits only if its publisher has just come into reach | A publisher on this side can have changed its firm too |
+| A batch names its publisher's roster | The same, and it takes a new wire |
+| Use the list of clerks that are down | A clerk joins it after up to 13 s, and a notice takes 3 s |
+| **A block, or answers from a third of the clerks, within the last 2.5 s** | |
+
+Once its last block is a second old, a node asks the clerks for the time, one after another, until a third have answered. We first asked each at most once a second, and the test then showed over 2 s of silence on a lossy network. So it asks again after 0.4 s, until the contact has ended. By arithmetic, that gives each of 31 clerks about 1,400 more questions a second among 4,000 members, while the tape is stalled.
+
+While a lone clerk is down, or over two thirds of the clerks, subscribers now get no writer's orders, nor that publisher's later ones. No order can be confirmed then either.
 
 ## No format changes
 

@@ -24,7 +24,7 @@ The submitting node and each clerk now tell every clerk, so no clerk waits for a
 
 An admission of 1,000 with a revocation behind it reached three clerks of four on real daemons in 3, 7, 9, 9 and 10 s. The fourth was the revoked one. The machine had 32 cores, and a load of about 110 in the first run, and of over 800 in the last three, which ran at once. So we have not shown the aim of 5 s on quiet cores, and did not trace the slower runs. The simulated spread meets it with 4 and 7 clerks, and takes no account of processor time or of the limit on what a node serves. Before, no clerk had either roster after 45 s.
 
-**What is left.** A roster must still arrive before the one that follows it. A fetch brings 37 KB in each round trip, so by arithmetic the largest admission, of 4 MiB, takes 17 s to reach a clerk that is 75 ms away. A revocation that is submitted in that time waits for the rest of it.
+**What is left.** A roster must still arrive before the one that follows it. [193.5](bugs/193.5-an-admission-in-transit-holds-up-a-revocation.md) has what that costs with many clerks.
 
 My first change to the letters sent one offer in three to a clerk. Every member that was ever admitted makes offers for good, so 4,000 would have spent four clerks' whole budget of letters. A node now writes to the clerks only until some peer is known to hold its newest roster.
 
@@ -43,7 +43,7 @@ The simulated spread had a flaw of its own: a node with news asks to be woken at
 
 A signature counts as its signer's approval, so a proposal that an earlier release left half signed goes on. Two revocations still come one after the other, since one of them must take the number.
 
-## Removing the last founders
+## Removing the last holders
 
 A removal can also be too early ([188.7](bugs/188.7-removing-the-old-clerks-loses-the-history.md)).
 
@@ -52,4 +52,11 @@ A removal can also be too early ([188.7](bugs/188.7-removing-the-old-clerks-lose
 | A removed member serves until the others have its blocks | It keeps sessions with a member that may have been expelled for cause. |
 | New clerks take office only once they have the history | A removal before the handover still loses it, and so does the removal of members that are no clerks. |
 | Every removal needs a node that has the history | It would delay urgent removals for no gain. |
-| **Only a removal of the last running members of the earliest intake needs one** | Other removals go as before, and `revoke` can silence such a member meanwhile. |
+| Only a removal of the last running members of the earliest intake needs one | We built it first. An old member with a new disk [passed for the history](bugs/193.4-a-founder-with-a-new-disk-passes-for-the-history.md). |
+| Two of the earliest intake must stay | That is age again. Nothing shows that they ever had a block. |
+| A node holds back such a roster when it reads it from its file | A revocation could wait behind it, and the operator would switch the old hosts off in good faith. |
+| **A removal needs such a node, unless enough of every committee's signers stay** | A signature shows that a disk had the block. A quorum, less those that have been removed, must leave a third of the committee and at least two, so that one is sound. |
+
+So one of three or four clerks can be removed with no node, and ten of 31. That count runs over the venue's whole life, and a venue that began with one or two clerks always needs a node. A node that stays is heeded whenever the command runs beside it.
+
+The node must know that the members who leave have nothing more for it. Asking just those would have needed a new request in the API. Instead its rounds of repair take in eight more peers that it has not drained, until none is left. That happens only while it lacks blocks that it has room for. By arithmetic it takes ten minutes or more among 4,000, and a member that never answers must be revoked first.

@@ -1,4 +1,4 @@
-# 186.6: One member makes an honest node's subscribers reconnect, and miss others' instants (open, no test in CI)
+# 186.6: One member makes an honest node's subscribers reconnect, and miss others' instants
 
 A model found it by reading, and showed it on unchanged daemons with [one false member](../checking-the-cores-guards.md). It breaks the promise that a subscriber gets each order at its instant, and "Colluders cannot make an honest peer late".
 
@@ -8,6 +8,10 @@ A model found it by reading, and showed it on unchanged daemons with [one false 
 
 **Elsewhere, by reading.** `Diverged` drops the connection for one publisher's sake too. The member chooses the node and the moment, so it can blind a rival's traders just when it matters.
 
-**Proposed fix.** Let a subscriber move one publisher's position on its open connection. Or have the node tell of an opening only once it is final, since an honest publisher takes no order before then.
+**The fix.** While its tape runs, a node tells a subscriber of an opening only once that is final. An honest publisher takes no order before then. The publisher's later batches wait behind the opening, as they do for a firm. An opening that is released goes before the log's next records, so the first order after an honest start is still live. The libraries are unchanged, so those of 0.5.0 gain too.
 
-**Test.** `tests/open_bugs/member_finds/openings_make_subscribers_reconnect.py`.
+We weighed two other ways. A client could skip the new subscription when the abandoned jump passed over nothing, but the member can make it pass over something. A request that moves one publisher on an open connection would have changed the API and three libraries.
+
+**What it costs, and what remains.** `restart` comes with the opening's block. A subscriber that begins from now inside a false opening still reconnects once for it. A node whose tape is over 3 s behind shows openings at once, as before. `Diverged` for two versions of a batch bars the member, so that comes once.
+
+**Tests.** crates/api/tests/server/openings.rs. The script, `tests/open_bugs/member_finds/openings_make_subscribers_reconnect.py`, needed a patched build and is in the history. In one run each, it had 65 subscriptions and 233 of 3,000 orders replayed before the fix, and one subscription and none after it.

@@ -10,8 +10,8 @@ It showed in 3 of 3 runs of the script, and in two of three runs of earlier draf
 
 **A sibling.** Before replacing the next disk, the manual waits until `status` "shows no blocks left to fetch". A new disk that does not leap shows none from its first second, since `awaited` counts only the blocks before a leap. It had 3 of 68 blocks then, in one run, though its health did say "catching up".
 
-**The fix.** A roster that removes the last running members of the earliest intake is enacted only beside a node that stays, has caught up, and has no blocks left to fetch. [The other options](../taking-a-right-away.md#removing-the-last-founders) were to serve from removed members, or to delay the handover. The manual now also waits for "catching up" to end before the next disk is replaced.
+**The fix.** A roster that removes the last running members of the earliest intake is enacted only beside a node that stays, has caught up, and has no blocks left to fetch. [The other options](../taking-a-right-away.md#removing-the-last-holders) were to serve from removed members, or to delay the handover. The manual now also waits for "catching up" to end before the next disk is replaced.
 
-The guard goes by seniority for the other members. It takes an old member that runs for one that holds the history, even if its disk was replaced a moment ago.
+That guard went by seniority for the other members, and [193.4](193.4-a-founder-with-a-new-disk-passes-for-the-history.md) replaced it.
 
 **The test** is `the_last_founder_is_removed_only_once_a_member_that_stays_has_the_history`, in tests/operate/clerks.rs. [The script](../../tests/record/moving_hosts.py), which takes over two minutes, now submits beside a new member until that is accepted.

@@ -1,4 +1,4 @@
-# 193.3: A stranger with any key keeps a node from catching up by letters (open, no test in CI)
+# 193.3: A stranger with any key keeps a node from catching up by letters
 
 It is what remains of [186.3](186.3-junk-letters-keep-a-node-out.md). A model showed it on real daemons while [checking the fixes of revocations and cursors](../checking-revocations-and-cursors.md).
 
@@ -8,4 +8,10 @@ It showed in 3 of 3 runs, and in one run of release 0.5.0. Both controls passed,
 
 **The cause.** `Letters`, in crates/roster/src/gossip/letters.rs, has one recall, which lasts up to 120 s while any piece comes. Its source is drawn from all of a round's offers, and one key can make any number of those.
 
-**A fix** could keep a recall for keys that the node knows, beside one for strangers that gives way when it is slow. [The script](../../tests/open_bugs/breaker2_finds/a-stranger-occupies-the-letters.py) shows it.
+**The fix.** Four recalls run at once for keys that the node knows, and four for strangers. A known key, or a stranger's address, has one recall at most and one lot in the draw. A source that is silent for 1 s, or is the slowest after 3 s, gives way to a new offer, and the fastest never does. Each recall has its own budget of letters, so a source cannot use its token to crowd out another's answers.
+
+We first meant to keep one recall of each kind. But a peer that has changed its key is a stranger too, and a colluder's key is known.
+
+**What it costs, and what remains.** Strangers can cause 1,280 key agreements a second on the chores' thread, where they could cause 512. If the peers have also changed their keys, offers from hundreds of forged addresses thin their chance to about one in 64 a round, by arithmetic. Four hosts that send junk faster than a far peer can displace a fetch of over 3 s.
+
+**The test** is `writers_that_stall_do_not_keep_a_node_from_peers_that_have_moved_or_changed_their_keys`. With the fix, the script's node was back after 5.0 s, in one run.
