@@ -191,10 +191,16 @@ def judge(args: argparse.Namespace) -> None:
     head_start = next(
         it["head_start_us"] for it in others["phases"] if it["name"] == "before"
     )
+    steady = report["extra"].get("steady", others)
     most = [
         (
             "share refused",
             others["refused"] / (others["orders"] + others["refused"]),
+            0.001,
+        ),
+        (
+            "share refused on machines that lost under a quarter of their time",
+            steady["refused"] / (steady["orders"] + steady["refused"]),
             0.001,
         ),
         ("promises broken", len(report["extra"]["promises"]["broken"]), 0),
@@ -237,6 +243,14 @@ def judge(args: argparse.Namespace) -> None:
     print(
         f"The lab was {lab['lateness_us']['p99']} us late at p99. A machine was lost at {cut_at_s} s."
     )
+    for name, circle in [("others", others), ("steadier machines", steady)]:
+        real, punctual = (
+            circle[it]["before"] for it in ["phases_us", "phases_less_lateness_us"]
+        )
+        print(
+            f"Before the faults, the {name} had a head start of {real['p50']} / {real['p99']} us at p50 / p99, "
+            f"and {punctual['p50']} / {punctual['p99']} less the lab's lateness."
+        )
     print(*report["notes"], sep="\n")
     sys.exit(cut_at_s is None or any(figure > limit for _, figure, limit in most))
 

@@ -14,7 +14,7 @@ use crate::cores::Load;
 use crate::hub::Traffic;
 use crate::machines::{ClockError, Outage};
 use crate::nodes::{Asked, Costs, add_up};
-use crate::reckon::{Both, Reckoning};
+use crate::reckon::{Both, Circle, Reckoning};
 use crate::spans::Spans;
 use crate::traders::Step;
 use crate::warm_up::Started;
@@ -46,6 +46,13 @@ pub(crate) struct Account {
     pub untapped: u64,
 }
 
+impl Account {
+    /// Its host kept under a quarter of its time.
+    pub fn is_steady(&self) -> bool {
+        self.load.stolen < 0.25
+    }
+}
+
 pub(crate) struct Accounts<'a> {
     pub machines: &'a [Account],
     pub seen: &'a Reckoning<'a>,
@@ -71,26 +78,28 @@ impl Accounts<'_> {
             ("cost", self.cost(report.seconds)),
             ("traders", self.traders(&reckoned.last_subscriber)),
         ];
-        extra.extend(reckoned.others.map(|Both { real, punctual }| {
-            let others = json!({
-                "orders": real.orders,
-                "refused": real.refused,
-                "missing": real.deliveries.missing,
-                "confirmation_us": self.confirmations(|node| !reckoned.troubled[node.index()]).quantiles(),
-                "head_start_us": real.head_start_us,
-                "head_start_less_lateness_us": punctual.head_start_us,
-                "unqueued_head_start_us": real.unqueued_head_start_us,
-                "unqueued_head_start_less_lateness_us": punctual.unqueued_head_start_us,
-                "settled_head_start_us": real.settled_head_start_us,
-                "timely_share": real.timely_share,
-                "phases_us": by_phase(&real),
-                "phases_less_lateness_us": by_phase(&punctual),
-                "phases": real.phases,
-                "series": real.series,
-                "added_delay_us": real.added_delay_us,
-            });
-            ("others", others)
-        }));
+        extra.extend(reckoned.circles.into_iter().map(
+            |Circle { name, left_out, reports: Both { real, punctual } }| {
+                let figures = json!({
+                    "orders": real.orders,
+                    "refused": real.refused,
+                    "missing": real.deliveries.missing,
+                    "confirmation_us": self.confirmations(|node| !left_out[node.index()]).quantiles(),
+                    "head_start_us": real.head_start_us,
+                    "head_start_less_lateness_us": punctual.head_start_us,
+                    "unqueued_head_start_us": real.unqueued_head_start_us,
+                    "unqueued_head_start_less_lateness_us": punctual.unqueued_head_start_us,
+                    "settled_head_start_us": real.settled_head_start_us,
+                    "timely_share": real.timely_share,
+                    "phases_us": by_phase(&real),
+                    "phases_less_lateness_us": by_phase(&punctual),
+                    "phases": real.phases,
+                    "series": real.series,
+                    "added_delay_us": real.added_delay_us,
+                });
+                (name, figures)
+            },
+        ));
         if self.seen.venue.machines.iter().any(|&machine| machine > 0) {
             extra.push(("machines", self.machines.iter().map(|it| of_machine(it, report.seconds)).collect()));
         }

@@ -97,6 +97,7 @@ impl Ending {
         }
         let slips = lab.machines.take_letters::<Vec<Slip>>()?.concat();
         let fates = fates(venue.orders.len(), &slips);
+        let unsteady = Vec::from_iter(accounts.iter().filter(|it| !it.is_steady()).map(|it| it.place));
         let seen = Reckoning {
             venue,
             start_ns,
@@ -105,6 +106,7 @@ impl Ending {
             fates: &fates,
             actions: &actions,
             outages: &outages,
+            unsteady: &unsteady,
         };
         let mut outcome =
             Accounts { machines: &accounts, seen: &seen, peer: lab.peer.as_deref(), started }.report();

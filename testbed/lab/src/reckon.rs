@@ -62,6 +62,8 @@ pub(crate) struct Reckoning<'a> {
     pub actions: &'a [(u64, Action)],
     /// On the lab's clock.
     pub outages: &'a [Outage],
+    /// The machines whose hosts kept much of their time.
+    pub unsteady: &'a [u16],
 }
 
 /// One way of counting, and the same with each datagram counted from when it was due.
@@ -72,12 +74,17 @@ pub(crate) struct Both<T> {
 
 pub(crate) struct Reckoned {
     pub all: Both<Outcome>,
-    /// Without the nodes that were ever cut off or lost, as publishers or as readers.
-    pub others: Option<Both<Report>>,
-    /// By id: whether the node was ever cut off or lost.
-    pub troubled: Vec<bool>,
+    pub circles: Vec<Circle>,
     /// From each batch's submission until the last honest subscriber to get it had it.
     pub last_subscriber: Spread,
+}
+
+/// The same count without some nodes, as publishers or as readers.
+pub(crate) struct Circle {
+    pub name: &'static str,
+    /// By id.
+    pub left_out: Vec<bool>,
+    pub reports: Both<Report>,
 }
 
 struct View {
@@ -106,7 +113,8 @@ struct Judged {
 
 impl Reckoning<'_> {
     pub fn reckon(&self) -> Reckoned {
-        let (mut views, mut network) = (self.views(), self.venue.network.clone());
+        let (lost, circles) = self.circles();
+        let (mut views, mut network) = (self.views(&lost, &circles), self.venue.network.clone());
         for (order, fate) in self.venue.orders.iter().zip(self.fates) {
             if let Some((_, Step::Refused(why))) = fate.outcome {
                 let submitted = Instant::from_nanos(self.submitted_ns(order));
@@ -141,19 +149,23 @@ impl Reckoning<'_> {
             views.par_iter_mut().zip(by_view).for_each(record);
         }
 
-        let troubled = views.last().map(|view| view.left_out.clone()).unwrap_or_default();
         let mut outcomes =
             views.into_par_iter().map(|view| view.meter.finish()).collect::<Vec<_>>().into_iter();
-        let mut both = || Some(Both { real: outcomes.next()?, punctual: outcomes.next()?.report });
-        let mut all = both().expect("there are two views of all");
+        let mut next = || outcomes.next().expect("each count has two views");
+        let mut all = Both { real: next(), punctual: next().report };
         all.real.report.interrupted += interrupted;
-        let others = both().map(|Both { real, punctual }| Both { real: real.report, punctual });
-        Reckoned { all, others, troubled, last_subscriber }
+        let circle = |(name, left_out)| Circle {
+            name,
+            left_out,
+            reports: Both { real: next().report, punctual: next().report },
+        };
+        Reckoned { all, circles: circles.into_iter().map(circle).collect(), last_subscriber }
     }
 
-    fn views(&self) -> Vec<View> {
-        let nobody = vec![false; self.venue.colludes.len()];
-        let mut lost = vec![true; nobody.len()];
+    /// The nodes of lost machines, and whom each circle leaves out. The `others` were never cut off or lost, and the
+    /// `steady` are those of them whose machines were. A circle that would leave out no more nodes is not counted.
+    fn circles(&self) -> (Vec<bool>, Vec<(&'static str, Vec<bool>)>) {
+        let mut lost = vec![true; self.venue.colludes.len()];
         self.sheets.iter().flat_map(|sheet| &sheet.hosted).for_each(|node| lost[node.index()] = false);
         let mut troubled = lost.clone();
         for (_, action) in self.actions {
@@ -161,6 +173,15 @@ impl Reckoning<'_> {
                 side.iter().for_each(|host| troubled[self.venue.network.host(*host).owner.index()] = true);
             }
         }
+        let is_shaken = |(&is_troubled, machine)| is_troubled || self.unsteady.contains(machine);
+        let shaken = Vec::from_iter(troubled.iter().zip(&self.venue.machines).map(is_shaken));
+        let steady = (shaken != troubled && shaken.contains(&false)).then_some(("steady", shaken));
+        let others = troubled.contains(&true).then_some(("others", troubled));
+        (lost, others.into_iter().chain(steady).collect())
+    }
+
+    fn views(&self, lost: &[bool], circles: &[(&str, Vec<bool>)]) -> Vec<View> {
+        let nobody = vec![false; lost.len()];
         let view = |absent: &[bool], left_out: &[bool], is_punctual, keep_leads| {
             let mut plan = Plan::of(self.venue, Instant::from_nanos(self.start_ns), keep_leads);
             for (node, peer) in self.venue.ids().zip(&mut plan.peers) {
@@ -175,9 +196,9 @@ impl Reckoning<'_> {
             }
             View { meter, is_punctual, left_out: left_out.to_vec() }
         };
-        let mut views = vec![view(&lost, &nobody, false, true), view(&lost, &nobody, true, false)];
-        if troubled.contains(&true) {
-            views.extend([false, true].map(|is_punctual| view(&troubled, &troubled, is_punctual, false)));
+        let mut views = vec![view(lost, &nobody, false, true), view(lost, &nobody, true, false)];
+        for (_, left_out) in circles {
+            views.extend([false, true].map(|is_punctual| view(left_out, left_out, is_punctual, false)));
         }
         views
     }

@@ -57,6 +57,8 @@ pub(crate) fn follow(
 struct Inquiry {
     /// What each node's counters last said, by cause.
     counted: BTreeMap<(NodeId, String), u64>,
+    /// The cause of most of each node's latest refusals.
+    causes: BTreeMap<NodeId, String>,
     refusals: Refusals,
 }
 
@@ -78,9 +80,13 @@ impl Inquiry {
             }
         }
         gains.push((health.refusal.map_or("other".into(), |it| format!("{it:?}")), gain("", rest)));
+        if let Some((cause, 1..)) = gains.iter().max_by_key(|it| it.1) {
+            self.causes.insert(node, cause.clone());
+        }
         // Most are refused with the order before them, and never reach the core.
+        let behind = self.causes.get(&node).map_or("by the interface".into(), |it| format!("behind {it}"));
         let by_interface = totals.api.orders_refused.saturating_sub(totals.protocol.orders_refused);
-        gains.push(("behind those, or by the interface".into(), gain("interface", by_interface)));
+        gains.push((behind, gain("interface", by_interface)));
         for (cause, orders) in gains.into_iter().filter(|it| it.1 > 0) {
             let refused = self.refusals.entry((from_s, cause)).or_default();
             *refused = Refused { orders: refused.orders + orders, nodes: refused.nodes + 1 };
