@@ -2,7 +2,7 @@
 
 A model found it by reading, while fixing [202.1](202.1-forks-make-every-member-fetch-whole-blocks.md). It has been shown on real replicas in virtual time, and not on daemons.
 
-**How it shows.** A member gives one version of a batch to the clerks' nodes and another to everyone else, and then falls silent. Digests compare only where chains end, so nobody sees the fork until a brief fails to expand. The brief cannot say which batch is wrong, and every member fetches the whole entry. The member is then barred, so each colluder can do this once.
+**How it shows.** A member gives one version of a batch to the clerks' nodes and another to everyone else, and then falls silent. Digests compare only where chains end. Pings compare hashes, but only one between a clerk and another member, on the right page, shows this fork. By calculation there are 30 of those a second among 1,000 members, and 8 among 4,000, and the proof must then reach the clerks before the block is final. How often it does was not measured. Otherwise the briefs fail to expand. The brief cannot say which batch is wrong, and every member fetches the whole entry. The member is then barred, so each colluder can do this once.
 
 | 62 replicas behind 2 clerks, 80 ms apart, with 10,000 batches a second | Blocks behind, at worst | Sent to one member in 4 s |
 |---|---|---|

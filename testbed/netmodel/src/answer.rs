@@ -99,7 +99,16 @@ impl RouterState {
     }
 }
 
+fn is_echo(visit: &Visit, packet: &[u8]) -> bool {
+    visit.reason == Reason::Own && packet::is_echo_request(packet)
+}
+
 impl Network {
+    /// Whether the reply to this visit depends on what others have asked of that router.
+    pub fn is_rationed(&self, visit: &Visit, packet: &[u8]) -> bool {
+        !is_echo(visit, packet) || self.router(visit.router).behaviour.limit_per_s.is_some()
+    }
+
     /// The router's reply to the `packet` of a `visit` at `now_ns`. `None` means that it is silent or
     /// rate-limited, or that the reply is lost or meant for no host.
     pub fn answer(
@@ -152,7 +161,7 @@ impl Network {
         }
         let behaviour = self.router(visit.router).behaviour;
         let (probe, _) = packet::flow(packet)?;
-        let echo = visit.reason == Reason::Own && packet::is_echo_request(packet);
+        let echo = is_echo(visit, packet);
         if (echo && behaviour.ignores_ping) || (!echo && behaviour.silent) {
             return None;
         }

@@ -267,7 +267,9 @@ impl Router {
         // A router does not go down with the machine that keeps its budget.
         let is_kept_elsewhere =
             keeper != port.machine && self.exchange.as_ref().is_some_and(|it| it.hears(keeper, self.now_ns));
-        let (counts, answers_there) = (!port.colludes && !is_kept_elsewhere, visit.delay_ns >= FAR_ROUTER_NS);
+        let counts = !port.colludes && !is_kept_elsewhere;
+        // An answer that needs no budget must not wait for a machine that may be starved.
+        let answers_there = visit.delay_ns >= FAR_ROUTER_NS && self.network.is_rationed(&visit, packet);
         if is_kept_elsewhere {
             let errand = Errand::Visit { from, key, left_ns, answers: answers_there };
             self.dispatch(keeper, if answers_there { at_ns } else { u64::MAX }, errand, packet, |_| {});
