@@ -21,4 +21,4 @@ A clerk's vote and its taking of office go by the tape's end, and not by age.
 
 **What remains.** Members that the node cannot reach pass for gone, since the signers must be able to remove dead clerks.
 
-**The tests** are `a_founder_with_a_new_disk_does_not_pass_for_one_that_has_the_history`, in tests/operate/clerks.rs, and `a_replica_names_the_peers_that_may_have_more_until_it_has_asked_each`. [The script](../../tests/record/new_disk_at_a_founder.py) takes about two minutes.
+**The tests** are `a_founder_with_a_new_disk_does_not_pass_for_one_that_has_the_history`, in tests/operate/clerks.rs, and `a_replica_names_the_peers_that_may_have_more_until_it_has_asked_each`. [The script](../../tests/record/new_disk_at_a_founder.py) takes several minutes with the fix, and has not been run to its end. We ran it once on each build with 2,000 orders over the same minute. Before the fix, the removal was accepted at once, and no member then had more than 36 orders. With it, the removal waited 66 s, and each had all 2,000.

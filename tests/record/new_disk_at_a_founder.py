@@ -3,7 +3,7 @@
 
 The founders are nodes 1 to 4. Nodes 5 to 7 join on slow links, and node 1 gets a new disk and a slow link.
 Those four become the clerks. The signers then remove nodes 2 to 4, beside node 1, again and again until
-that is accepted. With CONTROL=1 node 1 keeps its disk. It needs tc, and takes about two minutes.
+that is accepted. With CONTROL=1 node 1 keeps its disk. It needs tc, and takes several minutes.
 """
 
 import subprocess
