@@ -108,7 +108,7 @@ def main() -> None:
             [sys.argv[1], "bench", "node", "--out", scratch, "--times", *sys.argv[2:]]
         )
         thread = core_thread(bench)
-        record = ["perf", "record", "-q", "-N", "-k", "mono", "-o"]
+        record = ["perf", "record", "-q", "-N", "-k", "monotonic_raw", "-o"]
         switches = [
             "-e",
             "sched:sched_switch",
