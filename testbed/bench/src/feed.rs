@@ -21,6 +21,7 @@ pub struct Played {
 /// As much of one packet as it takes to play its like again.
 pub struct Packet {
     pub due: Instant,
+    pub sent: Instant,
     pub from: NodeId,
     pub datagram_bytes: usize,
     /// How many orders it made readable.
@@ -40,7 +41,7 @@ pub fn play(cues: &Receiver<Cue>, cast: &Cast, peers: &Peers<'_>) -> Played {
             peers.send(&packet);
             completes.iter().for_each(|&index| played.readable[index as usize] = now);
             let datagram_bytes = packet.len() - PACKET_HEADER_BYTES;
-            played.packets.push(Packet { due: at, from, datagram_bytes, orders: completes.len() });
+            played.packets.push(Packet { due: at, sent: now, from, datagram_bytes, orders: completes.len() });
             played.fetched.extend(fetches.map(|(publisher, end)| ((from, publisher, end), now)));
         }
     }

@@ -15,6 +15,7 @@ use crate::cast::Cast;
 use crate::feed::Played;
 use crate::floor::Floor;
 use crate::subject::Booking;
+use crate::tempo::{self, HandOver, Spells};
 use crate::trader::{Received, Submitted, Taped};
 use crate::usage::Usage;
 use crate::{Hostility, Role};
@@ -33,7 +34,7 @@ pub(crate) struct Record {
 
 impl Record {
     /// When each of the peers' orders in the measured time became readable, and when the subscriber had it.
-    pub fn hand_overs(&self, cast: &Cast) -> impl Iterator<Item = (Instant, Instant)> {
+    pub fn hand_overs(&self, cast: &Cast) -> impl Iterator<Item = HandOver> {
         let orders = cast.venue.orders.iter();
         orders
             .filter(|order| order.publisher != cast.subject && cast.measured_ns.contains(&order.at_ns))
@@ -61,6 +62,10 @@ pub struct Figures {
     pub plain_loop_us: Quantiles,
     /// From the packet that makes an order readable until the subscriber has it.
     pub hand_over_us: Quantiles,
+    pub calms_and_bursts: [Spells; 2],
+    /// How late the played peers' packets were. A rig that falls behind flattens the bursts.
+    pub feed_lag_us: Quantiles,
+    pub core_thread: CoreThread,
     /// With `--floor`: the bare forwarder, asleep and then spinning.
     pub floors: Option<[Floor; 2]>,
     /// With `--hostile`: from an honest neighbour's fetch until the last piece of its answer is on the link.
@@ -78,6 +83,15 @@ pub struct Figures {
     pub packets_per_s_out: f64,
     /// The node's own account, which no figure above uses.
     pub status: Status,
+}
+
+#[derive(Debug, Serialize)]
+pub struct CoreThread {
+    /// From one core to another.
+    pub moves_per_s: f64,
+    pub preemptions_per_s: f64,
+    /// The share of the time in which it was ready to run, and not on a core. That includes its wake-ups.
+    pub waiting: f64,
 }
 
 #[derive(Debug, Serialize)]
@@ -235,7 +249,16 @@ impl Figures {
                 turns.saturating_sub(before.thread_turns.get(name).copied().unwrap_or(0)) as f64 / seconds,
             )
         };
+        let (earlier, later) = (before.core_thread, after.core_thread);
+        let played = record.played.packets.iter().filter(|it| (before.at..after.at).contains(&it.due));
         Self {
+            calms_and_bursts: tempo::split(record.hand_overs(cast).collect()),
+            feed_lag_us: quantiles(played.map(|it| span_ns(it.due, it.sent))),
+            core_thread: CoreThread {
+                moves_per_s: later.moves.saturating_sub(earlier.moves) as f64 / seconds,
+                preemptions_per_s: later.preemptions.saturating_sub(earlier.preemptions) as f64 / seconds,
+                waiting: later.waited.saturating_sub(earlier.waited).as_secs_f64() / seconds,
+            },
             wake_ups_per_s_by_thread: after.thread_turns.iter().map(wake_ups).collect(),
             disk_mb_s: (after.disk_bytes - before.disk_bytes) as f64 / 1e6 / seconds,
             packets_per_s_in: (after.packets_in - before.packets_in) as f64 / seconds,
@@ -291,7 +314,8 @@ impl fmt::Display for Figures {
             "  {:<30}{:>9}{:>9}{:>9}{:>9}{:>9}{:>10}",
             "microseconds", "p50", "p90", "p99", "p99.9", "max", "count"
         )?;
-        let [asleep, spinning] = self.floors.map(|it| it.map(|it| it.hand_over_us)).unwrap_or_default();
+        let ([asleep, spinning], [calms, peaks]) = (self.floors.unwrap_or_default(), self.calms_and_bursts);
+        let in_bursts = |floor: Floor| floor.calms_and_bursts[1].hand_over_us;
         let rows = [
             ("departure error", &bursts.departure_error_us),
             ("  outside the metro", &bursts.departure_error_elsewhere_us),
@@ -299,8 +323,13 @@ impl fmt::Display for Figures {
             ("one-thread sendmmsg loop", &self.plain_loop_us),
             ("head start from the sender", &bursts.head_start_us),
             ("hand-over", &self.hand_over_us),
-            ("  a forwarder's, asleep", &asleep),
-            ("  a forwarder's, spinning", &spinning),
+            ("  in calms", &calms.hand_over_us),
+            ("  in bursts", &peaks.hand_over_us),
+            ("a forwarder's, asleep", &asleep.hand_over_us),
+            ("  in bursts", &in_bursts(asleep)),
+            ("a forwarder's, spinning", &spinning.hand_over_us),
+            ("  in bursts", &in_bursts(spinning)),
+            ("the rig's own lag", &self.feed_lag_us),
             ("answer to a fetch", &self.repair_us),
             ("added delay", &self.added_delay_us),
         ];
@@ -313,6 +342,15 @@ impl fmt::Display for Figures {
             }
             writeln!(f, "{count:>10}")?;
         }
+        for (name, it) in [("calms", calms), ("bursts", peaks)].into_iter().filter(|it| it.1.orders_per_s > 0.0) {
+            writeln!(f, "  {name} bring {:.0} orders/s in {:.0} batches/s", it.orders_per_s, it.batches_per_s)?;
+        }
+        let CoreThread { moves_per_s, preemptions_per_s, waiting } = self.core_thread;
+        writeln!(
+            f,
+            "  the core thread: {moves_per_s:.1} moves/s, {preemptions_per_s:.1} preemptions/s, {:.2}% of the time waiting for a core",
+            100.0 * waiting
+        )?;
         let cores_of = |prefix| {
             self.cores_by_thread
                 .iter()

@@ -19,6 +19,7 @@ use crate::feed::Packet;
 use crate::figures::{quantiles, span_ns};
 use crate::peers::Peers;
 use crate::run::{Cores, join, start_on};
+use crate::tempo::{self, Spells};
 
 /// A signature's check and a hash for a batch, and a decryption for any other datagram, as measured on Zen 3.
 const BATCH_WORK: Duration = Duration::from_micros(14);
@@ -29,9 +30,10 @@ const DATAGRAMS_PER_READ: usize = 64;
 /// Before the first packet, and after the last.
 const MARGIN: Duration = Duration::from_millis(200);
 
-#[derive(Clone, Copy, Debug, Serialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize)]
 pub struct Floor {
     pub hand_over_us: Quantiles,
+    pub calms_and_bursts: [Spells; 2],
     pub cores: f64,
 }
 
@@ -79,7 +81,8 @@ pub fn time(
         received.resize(expected, (0, Instant::NEVER));
         let hand_over_us = quantiles(received.iter().map(|&(number, at)| span_ns(sent[number], at)));
         let cores = used.div_duration_f64(if spins { length + 2 * MARGIN } else { length.max(MARGIN) });
-        Ok(Floor { hand_over_us, cores })
+        let calms_and_bursts = tempo::split(received.iter().map(|&(number, at)| (sent[number], at)).collect());
+        Ok(Floor { hand_over_us, calms_and_bursts, cores })
     })
 }
 

@@ -22,7 +22,9 @@ impl fmt::Display for Headlines<'_> {
         for it in self.0 {
             let (own, hostility) =
                 (&it.hand_over_us, it.hostile.map(|it| format!(", {it:?}")).unwrap_or_default());
-            write!(f, "{}{hostility} at {}/s: {:.2} cores", it.role.name(), it.rate, it.cores)?;
+            let peak = Some(it.calms_and_bursts[1].orders_per_s).filter(|&it| it > 0.0);
+            let peak = peak.map(|it| format!(" ({it:.0} in bursts)")).unwrap_or_default();
+            write!(f, "{}{hostility} at {}/s{peak}: {:.2} cores", it.role.name(), it.rate, it.cores)?;
             write!(f, ", {:.1} MB/s to disk, hand-over {} us", it.disk_mb_s, usual_and_slow(own))?;
             if let Some(floors) = &it.floors {
                 let floor = &floors[usize::from(it.role == Role::Spinning)].hand_over_us;

@@ -17,6 +17,7 @@ mod peers;
 mod run;
 mod script;
 pub mod subject;
+mod tempo;
 mod trader;
 mod usage;
 pub mod venue;
@@ -50,7 +51,7 @@ pub struct Options {
     #[arg(long, default_value_t = 20_000, value_parser = clap::value_parser!(u32).range(1..=200_000))]
     pub rate: u32,
     /// How long to measure each node
-    #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u16).range(1..=120))]
+    #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u16).range(1..=120))]
     pub seconds: u16,
     /// Draws the network, the keys and the orders
     #[arg(long, default_value_t = 1)]
