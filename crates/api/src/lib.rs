@@ -108,6 +108,6 @@ fn serve(
     let server = server::Server::bind(settings, log.clone(), is_archive, wake_core)?;
     let (shared, endpoints) = (Arc::clone(server.shared()), server.endpoints()?);
     let writers = writers::Writers::start(&shared)?;
-    let thread = std::thread::Builder::new().name("api".into()).spawn(|| server.run())?;
+    let thread = evencast_sys::host::seat::spawn("api", || server.run())?;
     Ok(Link::new(me, shared, (log, senders), clock, endpoints, thread, writers))
 }

@@ -149,8 +149,7 @@ impl Pool {
         let mut queues = lock(&self.desk.queues);
         if queues.waiting >= queues.idle && queues.threads < self.most_threads {
             let (desk, most_bookmarks) = (Arc::clone(&self.desk), (self.most_threads / 2).max(1));
-            let spawned =
-                thread::Builder::new().name("api-reader".into()).spawn(move || desk.serve(most_bookmarks));
+            let spawned = evencast_sys::host::seat::spawn("api-reader", move || desk.serve(most_bookmarks));
             queues.threads += usize::from(spawned.is_ok());
         }
         // A process that may start no thread still serves its clients.

@@ -33,7 +33,7 @@ impl Writers {
             let followers = followers.map(|it| (it, writers.threads[count - 1 - it].thread().clone()));
             let writer = Writer { place, count, followers: followers.collect(), shared: Arc::clone(shared) };
             let is_stopping = Arc::clone(&writers.is_stopping);
-            writers.threads.push(thread::Builder::new().name("writer".into()).spawn(move || {
+            writers.threads.push(evencast_sys::host::seat::spawn("writer", move || {
                 while !is_stopping.load(SeqCst) {
                     writer.serve();
                     thread::park();

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use evencast_proto::fairness::UplinkDoubt;
 use evencast_roster::{Contact, Letters, has_rosters_question};
-use evencast_sys::host::{Request, Signals, clock, unresolved_neighbours, wait_readable};
+use evencast_sys::host::{Request, Signals, clock, seat, unresolved_neighbours, wait_readable};
 use evencast_types::{Instant, Member, NodeId, PublicKey};
 
 use crate::config_watch::ConfigWatch;
@@ -51,6 +51,7 @@ pub struct NodeChores {
 impl Chores {
     /// Returns when a signal asks the node to stop, or the core thread has ended.
     pub fn run(&mut self) -> anyhow::Result<()> {
+        seat::enrol();
         let mut next_round = clock::mono() + ROUND;
         self.follow_chain();
         self.look_up_routes();
@@ -68,10 +69,6 @@ impl Chores {
                 None => wait_readable([signals, notes], deadline).map(|_| false)?,
             };
             self.pass_notes();
-            // The core thread rings when it has moved, and new threads start on its cores.
-            if self.shared.has_moved_seat.swap(false, Ordering::Acquire) || clock::mono() >= next_round {
-                self.shared.seat.clear();
-            }
             match self.signals.take() {
                 Some(Request::Stop) => {
                     self.shared.is_stopping.store(true, Ordering::Release);
@@ -101,6 +98,7 @@ impl Chores {
                 }
                 self.links.iter_mut().for_each(Links::close_stuck_queues);
                 self.set_dead_hosts_aside();
+                seat::sweep();
                 self.check_uplinks();
                 next_round = clock::mono() + ROUND;
             }

@@ -11,7 +11,7 @@ use std::thread::JoinHandle;
 
 use evencast_proto::{Booked, Booking, Burst, BurstId, Core, Mark, Production, WireCosts};
 use evencast_store::Log;
-use evencast_sys::host::clock;
+use evencast_sys::host::{clock, seat};
 use evencast_types::Now;
 
 use crate::gate::Gate;
@@ -84,6 +84,7 @@ impl Dispatch {
     pub fn on_durable(&self) -> impl Fn(Mark) + Send + use<> {
         let (outgoing, shared) = (Arc::downgrade(&self.outgoing), Arc::clone(&self.shared));
         move |mark| {
+            seat::enrol();
             if let Some(outgoing) = outgoing.upgrade() {
                 let mut outgoing = lock(&outgoing);
                 outgoing.gate.handle_durable(mark).into_iter().for_each(|burst| outgoing.send(burst));
@@ -136,7 +137,7 @@ impl Dispatch {
         let (outgoing, shared, tell) =
             (Arc::clone(&self.outgoing), Arc::clone(&self.shared), self.tell.clone());
         let (bookings, inbox) = channel::<Booking<Production>>();
-        let thread = std::thread::Builder::new().name("evencast-plan".into()).spawn(move || {
+        let thread = seat::spawn("evencast-plan", move || {
             clock::ask_for_short_turns();
             for booking in inbox {
                 let (burst, booked) = booking.run();

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use crossbeam_queue::ArrayQueue;
 use evencast_proto::{Production, Unchecked};
-use evencast_sys::host::clock;
+use evencast_sys::host::{clock, seat};
 use evencast_types::{Instant, NodeId};
 
 use crate::port::{Parcel, Port};
@@ -139,7 +139,7 @@ impl Helpers {
     fn wake(&mut self) {
         while self.helpers.len() < self.most {
             let bench = Arc::clone(&self.bench);
-            match std::thread::Builder::new().name("evencast-help".into()).spawn(move || help(&bench)) {
+            match seat::spawn("evencast-help", move || help(&bench)) {
                 Ok(helper) => self.helpers.push(helper),
                 Err(_) => self.most = self.helpers.len(),
             }
@@ -170,6 +170,9 @@ fn help(bench: &Bench) {
                 if !has_read && let Some(task) = bench.waiting.pop() {
                     task.check::<Production>();
                     idle_allowance_whole_at = idle_allowance_whole_at - IDLE_PER_CHECK * IDLE_ONE_PART_IN;
+                } else if !has_read {
+                    // Only the core thread can withdraw its invitation, and it may be waiting for this very core.
+                    std::thread::yield_now();
                 }
             }
             let idle_from = clock::mono();

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use evencast_proto::wire::Frame;
 use evencast_proto::{Core, MAX_DATAGRAM_BYTES, Production};
 use evencast_store::Log;
-use evencast_sys::host::{SendReport, UdpSocket};
+use evencast_sys::host::{SendReport, UdpSocket, seat};
 use evencast_types::NodeId;
 
 use crate::status::SocketCounters;
@@ -75,7 +75,7 @@ struct Courier {
 impl Courier {
     fn start(socket: &UdpSocket, progress: Arc<Progress>) -> std::io::Result<Self> {
         let (socket, (parcels, inbox)) = (socket.sending_twin()?, sync_channel::<Parcel>(MOST_PARCELS));
-        let thread = std::thread::Builder::new().name("evencast-courier".into()).spawn(move || {
+        let thread = seat::spawn("evencast-courier", move || {
             for parcel in inbox {
                 progress.note(parcel.send(&socket));
                 progress.parcels.fetch_add(1, Ordering::Release);

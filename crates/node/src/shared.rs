@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use arc_swap::{ArcSwap, ArcSwapOption};
 use evencast_proto::fairness::UplinkDoubt;
 use evencast_proto::post::FleetPlan;
-use evencast_sys::host::{Seat, WakeFd};
+use evencast_sys::host::WakeFd;
 use evencast_types::{NodeId, Roster};
 
 use crate::horizon::Oldest;
@@ -19,9 +19,6 @@ use crate::waker::Waker;
 pub struct Shared {
     pub waker: Waker,
     pub wire: Arc<Wire>,
-    /// The core thread's, if it has one. The chores keep the other threads off it.
-    pub seat: Seat,
-    pub has_moved_seat: AtomicBool,
     pub is_stopping: AtomicBool,
     /// It is stopping in order to start afresh.
     pub starts_again: AtomicBool,
@@ -70,8 +67,6 @@ impl Shared {
         Ok(Self {
             waker: Waker::new()?,
             wire,
-            seat: Seat::default(),
-            has_moved_seat: AtomicBool::new(false),
             is_stopping,
             starts_again: AtomicBool::new(false),
             durable,

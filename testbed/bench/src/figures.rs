@@ -342,8 +342,14 @@ impl fmt::Display for Figures {
             }
             writeln!(f, "{count:>10}")?;
         }
-        for (name, it) in [("calms", calms), ("bursts", peaks)].into_iter().filter(|it| it.1.orders_per_s > 0.0) {
-            writeln!(f, "  {name} bring {:.0} orders/s in {:.0} batches/s", it.orders_per_s, it.batches_per_s)?;
+        for (name, it) in
+            [("calms", calms), ("bursts", peaks)].into_iter().filter(|it| it.1.orders_per_s > 0.0)
+        {
+            writeln!(
+                f,
+                "  {name} bring {:.0} orders/s in {:.0} batches/s",
+                it.orders_per_s, it.batches_per_s
+            )?;
         }
         let CoreThread { moves_per_s, preemptions_per_s, waiting } = self.core_thread;
         writeln!(

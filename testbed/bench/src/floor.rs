@@ -81,7 +81,8 @@ pub fn time(
         received.resize(expected, (0, Instant::NEVER));
         let hand_over_us = quantiles(received.iter().map(|&(number, at)| span_ns(sent[number], at)));
         let cores = used.div_duration_f64(if spins { length + 2 * MARGIN } else { length.max(MARGIN) });
-        let calms_and_bursts = tempo::split(received.iter().map(|&(number, at)| (sent[number], at)).collect());
+        let calms_and_bursts =
+            tempo::split(received.iter().map(|&(number, at)| (sent[number], at)).collect());
         Ok(Floor { hand_over_us, calms_and_bursts, cores })
     })
 }

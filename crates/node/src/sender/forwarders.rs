@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use evencast_proto::{Core, Fanout, Production};
 use evencast_store::Log;
-use evencast_sys::host::{LinkSocket, clock};
+use evencast_sys::host::{LinkSocket, clock, seat};
 use evencast_types::Instant;
 
 use super::outlet::{Fate, GROUP, Outlet, Wire};
@@ -74,7 +74,7 @@ impl Forwarders {
         // No transmit queue has this rank, so it is never in the way of a timed copy.
         let (mut outlet, common) =
             (Outlet::new(Arc::clone(&self.wire), usize::MAX, link), Arc::clone(&self.common));
-        std::thread::Builder::new().name("evencast-relay".into()).spawn(move || {
+        seat::spawn("evencast-relay", move || {
             while let Some((given, fanout)) = common.next() {
                 let sent = if clock::mono() < given + LONGEST_WAIT { send(&mut outlet, &fanout) } else { 0 };
                 common.finish(sent, fanout.peers().len());

@@ -23,7 +23,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use evencast_proto::{BurstId, Departure, WireCosts, postpone};
-use evencast_sys::host::{LinkSocket, clock};
+use evencast_sys::host::{LinkSocket, clock, seat};
 
 use copies::Copies;
 use crew::{Crew, Rota};
@@ -177,7 +177,7 @@ impl<C: Copies> Sender<C> {
         let outlet = Outlet::new(Arc::clone(&self.wire), role.rank, link);
         let (own_post, on_sent) = (Arc::clone(&post), Arc::clone(&self.on_sent));
         let work = move || Worker::new(role, own_post, inbox, outlet, on_sent).run();
-        let thread = std::thread::Builder::new().name(format!("evencast-send{}", role.rank)).spawn(work)?;
+        let thread = seat::spawn(format!("evencast-send{}", role.rank), work)?;
         self.hands.push(Hand { role, post, jobs, thread });
         Ok(())
     }

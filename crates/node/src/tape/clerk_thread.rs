@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use evencast_clerk::{FileDisk, Input, Output, Setup, Standing, Status};
 use evencast_proto::Production;
-use evencast_sys::host::{WakeFd, clock, lower_priority, wait_readable};
+use evencast_sys::host::{WakeFd, clock, lower_priority, seat, wait_readable};
 use evencast_types::{Instant, WallTime};
 
 use super::SharedWithTape;
@@ -76,12 +76,11 @@ impl ClerkThread {
             is_stopping,
         });
         let mut running = Self { shared: Arc::clone(&shared), threads: Vec::new() };
-        let (builder, theirs) =
-            (|name: &str| thread::Builder::new().name(name.to_owned()), Arc::clone(&shared));
-        running.threads.push(builder("clerk").stack_size(8 << 20).spawn(move || theirs.serve(setup, disk))?);
+        let (builder, theirs) = (thread::Builder::new().name("clerk".into()), Arc::clone(&shared));
+        running.threads.push(builder.stack_size(8 << 20).spawn(move || theirs.serve(setup, disk))?);
         let theirs = Arc::clone(&shared);
-        running.threads.push(builder("clerk-relief").spawn(move || theirs.relieve())?);
-        running.threads.push(builder("clerk-sender").spawn(move || shared.sender.serve(&shared.socket))?);
+        running.threads.push(seat::spawn("clerk-relief", move || theirs.relieve())?);
+        running.threads.push(seat::spawn("clerk-sender", move || shared.sender.serve(&shared.socket))?);
         Ok(running)
     }
 }
@@ -166,6 +165,7 @@ impl Shared {
 
     fn serve(&self, setup: Setup, disk: FileDisk) {
         lower_priority(NICENESS);
+        seat::enrol();
         let mut clerk = evencast_clerk::Clerk::<Production, _>::new(setup, disk, self.clocks.read());
         let (mut due, mut batches_until, mut inputs) = (Instant::ZERO, None::<WallTime>, Vec::new());
         let mut notes = Vec::new();

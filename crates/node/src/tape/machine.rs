@@ -9,7 +9,7 @@ use std::time::Duration;
 use evencast_clerk::FileDisk;
 use evencast_config::TapeRosters;
 use evencast_replica::{Reader, Replica, Scrubber};
-use evencast_sys::host::clock;
+use evencast_sys::host::{clock, seat};
 use evencast_tape::{Certificate, Tip};
 use evencast_types::Now;
 
@@ -152,5 +152,5 @@ pub(super) fn run(
 fn start_syncer(reader: Reader, desk: Arc<SharedWithTape>) -> io::Result<mpsc::SyncSender<()>> {
     let (sync, requests) = mpsc::sync_channel(1);
     let work = move || requests.iter().for_each(|()| desk.tell(Input::Synced(reader.sync())));
-    std::thread::Builder::new().name("tape-sync".into()).spawn(work).map(|_| sync)
+    seat::spawn("tape-sync", work).map(|_| sync)
 }

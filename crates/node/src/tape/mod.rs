@@ -38,7 +38,7 @@ use evencast_proto::notice::Notice;
 use evencast_proto::{Core, Final, Production, Store, TapeNews, TapePace};
 use evencast_replica::{Lacked, Reader};
 use evencast_store::Log;
-use evencast_sys::host::clock;
+use evencast_sys::host::{clock, seat};
 use evencast_tape::{Certified, slot};
 use evencast_types::{Instant, NodeId, Now, Roster, Sequence, WallTime};
 
@@ -207,7 +207,7 @@ impl Tape {
         let clerk_socket = Arc::new(clerk_socket::ClerkSocket::open(&shared.wire.socket, core)?);
         let for_machine = (shared, Arc::clone(&clerk_socket));
         let keep = move || machine::run(setup, for_thread, for_machine, &inbox, to_core);
-        let thread = Some(std::thread::Builder::new().name("tape".into()).spawn(keep)?);
+        let thread = Some(seat::spawn("tape", keep)?);
         Ok(Self {
             desk,
             clerk_socket,

@@ -34,7 +34,7 @@ pub fn inherit() -> Vec<OwnedFd> {
     listeners.filter(|it| fcntl(it, FcntlArg::F_SETFD(FdFlag::FD_CLOEXEC)).is_ok()).collect()
 }
 
-/// The cores that the process was started on. A [`Seat`](super::Seat) takes one of them from most threads.
+/// The cores that the process was started on. A [`Seat`](super::seat::Seat) takes one of them from most threads.
 pub struct Launch(Option<CpuSet>);
 
 impl Launch {

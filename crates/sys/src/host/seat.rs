@@ -1,0 +1,200 @@
+//! The core on which the process's most urgent thread last ran, which its other threads leave to it.
+//!
+//! Linux expects a waker to sleep soon. On a virtual machine, whose halted cores look taken, it often runs a woken thread
+//! on its waker's core, and each then waits there for the other's whole turn. The seated thread is not pinned, so the kernel
+//! can still move it away from another process. It then moves the enrolled threads off its new core, before it wakes any.
+//! See journal/the-seat.md.
+
+use std::io;
+use std::path::Path;
+use std::sync::{Mutex, MutexGuard};
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use evencast_types::Instant;
+use nix::sched::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
+use nix::unistd::{Pid, gettid};
+
+use super::clock;
+
+/// Where cores are so few that the seated thread moves all the time, it clears them for one part in so many of its time.
+const CLEARING_ONE_PART_IN: u32 = 100;
+/// It may save up this much of its time for that.
+const SAVED_UP: Duration = Duration::from_millis(200);
+
+struct Room {
+    /// The seated thread and its core.
+    seat: Option<(Pid, usize)>,
+    /// Each leaves before it ends, since another process may then be given its id.
+    enrolled: Vec<Pid>,
+}
+
+static ROOM: Mutex<Room> = Mutex::new(Room { seat: None, enrolled: Vec::new() });
+
+fn room() -> MutexGuard<'static, Room> {
+    ROOM.lock().expect("no thread panics with the lock")
+}
+
+/// Held by the seated thread. A process has one at most.
+#[derive(Debug, Default)]
+pub struct Seat {
+    cleared: Option<usize>,
+    rested_at: Instant,
+}
+
+impl Seat {
+    /// Call it after each sleep. It makes no system call unless the thread has moved, and waits for no lock.
+    pub fn keep(&mut self, now: Instant) {
+        let Ok(core) = sched_getcpu() else { return };
+        if self.cleared != Some(core)
+            && now + SAVED_UP >= self.rested_at
+            && let Ok(mut room) = ROOM.try_lock()
+        {
+            room.seat = Some((gettid(), core));
+            self.cleared = room.clear(room.enrolled.iter().copied()).map(|()| core);
+            self.rested_at = self.rested_at.max(now) + (clock::mono() - now) * CLEARING_ONE_PART_IN;
+        }
+    }
+}
+
+impl Drop for Seat {
+    fn drop(&mut self) {
+        room().seat = None;
+    }
+}
+
+impl Room {
+    /// Confines `threads` to the seated one's other cores. None if it has no other.
+    fn clear(&self, threads: impl Iterator<Item = Pid>) -> Option<()> {
+        let (seated, core) = self.seat?;
+        let all = sched_getaffinity(seated).ok()?;
+        let (cores, mut others) = (Vec::from_iter(cores_of(&all)), all);
+        cores.get(1).and_then(|_| others.unset(core).ok())?;
+        // A thread that somebody else has placed stays where it is.
+        let is_ours = |its: CpuSet| {
+            let mut whole = its;
+            let lacking = cores.iter().filter(|&&core| its.is_set(core) != Ok(true));
+            lacking.map(|&core| whole.set(core)).count() <= 1 && whole == all
+        };
+        for thread in threads.filter(|&it| it != seated) {
+            if sched_getaffinity(thread).is_ok_and(|its| its != others && is_ours(its)) {
+                let _ = sched_setaffinity(thread, &others);
+            }
+        }
+        Some(())
+    }
+}
+
+struct Enrolment(Pid);
+
+impl Drop for Enrolment {
+    fn drop(&mut self) {
+        room().enrolled.retain(|&it| it != self.0);
+    }
+}
+
+/// From now until it ends, the calling thread leaves the seat at once wherever that moves. A second call costs nothing.
+pub fn enrol() {
+    thread_local! {
+        static ENROLMENT: Enrolment = {
+            let (mut room, me) = (room(), gettid());
+            room.enrolled.push(me);
+            room.clear(std::iter::once(me));
+            Enrolment(me)
+        };
+    }
+    ENROLMENT.with(|_| ());
+}
+
+/// Starts a thread that has [enrolled](enrol).
+pub fn spawn<T: Send + 'static>(
+    name: impl Into<String>,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> io::Result<JoinHandle<T>> {
+    std::thread::Builder::new().name(name.into()).spawn(|| {
+        enrol();
+        work()
+    })
+}
+
+/// Moves the threads that seldom run, and so have not enrolled. It takes up to a millisecond.
+pub fn sweep() {
+    let is_taken = room().seat.is_some();
+    let Some(Ok(threads)) = is_taken.then(|| std::fs::read_dir("/proc/self/task")) else { return };
+    for thread in threads.flatten().filter_map(|it| own_id(&it.path())) {
+        room().clear(std::iter::once(thread));
+    }
+}
+
+/// The name of a thread's folder may be its id in an outer namespace, which here is another thread's or nobody's.
+fn own_id(folder: &Path) -> Option<Pid> {
+    let status = std::fs::read_to_string(folder.join("status")).ok()?;
+    let id = status.lines().find_map(|it| it.strip_prefix("NSpid:"))?.split_whitespace().last()?;
+    id.parse().ok().map(Pid::from_raw)
+}
+
+fn cores_of(set: &CpuSet) -> impl Iterator<Item = usize> {
+    (0..CpuSet::count()).filter(|&core| set.is_set(core) == Ok(true))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc::{Receiver, sync_channel};
+
+    use super::*;
+
+    fn cores(thread: Pid) -> Vec<usize> {
+        cores_of(&sched_getaffinity(thread).unwrap()).collect()
+    }
+
+    fn place(thread: Pid, cores: &[usize]) {
+        let mut set = CpuSet::new();
+        cores.iter().for_each(|&core| set.set(core).unwrap());
+        sched_setaffinity(thread, &set).unwrap();
+    }
+
+    /// It ends once the receiver is dropped.
+    fn start(enrols: bool) -> (Pid, Receiver<Pid>, JoinHandle<()>) {
+        let (tell, told) = sync_channel(0);
+        let work = move || while tell.send(gettid()).is_ok() {};
+        let thread = if enrols { spawn("enrolled", work).unwrap() } else { std::thread::spawn(work) };
+        (told.recv().unwrap(), told, thread)
+    }
+
+    #[test]
+    fn threads_leave_the_seat_wherever_it_moves_unless_they_have_been_pinned() {
+        let (me, all, mut seat) = (gettid(), cores(gettid()), Seat::default());
+        let without = |core| Vec::from_iter(all.iter().copied().filter(|&it| it != core || all.len() == 1));
+        let move_to = |seat: &mut Seat, core| {
+            while room().seat != Some((me, core)) {
+                place(me, &[core]);
+                place(me, &all);
+                seat.rested_at = Instant::ZERO;
+                seat.keep(clock::mono());
+            }
+        };
+        let (enrolled, other, pinned) = (start(true), start(false), start(true));
+        place(pinned.0, &all[..1]);
+        for &core in &all {
+            move_to(&mut seat, core);
+            assert_eq!((cores(enrolled.0), cores(start(true).0)), (without(core), without(core)));
+            assert_eq!(cores(me), all);
+            assert!(all.len() <= 2 || cores(pinned.0) == all[..1]);
+        }
+
+        assert_eq!(cores(other.0), all);
+        sweep();
+        assert_eq!(cores(other.0), cores(enrolled.0));
+
+        seat.rested_at = clock::mono() + Duration::from_secs(3600);
+        let before = cores(enrolled.0);
+        place(me, &all[..1]);
+        place(me, &all);
+        seat.keep(clock::mono());
+        assert_eq!(cores(enrolled.0), before, "a seat that has spent its time is not cleared");
+
+        drop(enrolled.1);
+        enrolled.2.join().unwrap();
+        assert!(!room().enrolled.contains(&enrolled.0));
+    }
+}
