@@ -6,12 +6,17 @@ A model found it in [the run of 1,000 real daemons](../a-thousand-after-the-stal
 
 One node fetched 4,000 missed orders a second at first, 16,000 at its best, and 2,000 to 6,000 in the last 10 s. It also fetched 2 to 8 MB/s of whole blocks, which hold the same batches again. Most of those machines were 8 to 25% idle. The work itself is about 2.6 s of one core.
 
-**Causes.** None is proved.
+**One cause, now mended.** A node allowed 1 MiB of answers in flight, and charged each chain a slice of 64 KiB, whatever its hole held. From sources 250 ms away that is 64 chains a second, and 850 had holes. Real cores in virtual time showed just that rate. A node that is not behind may now also ask at the pace at which it takes answers in, which is 10 MB/s by the holes' likely sizes. Distance then no longer sets the rate. A window that grew with the round trip would do the same, but all its answers would come at once, and overflow the socket.
 
-- A node allows 1 MiB of answers in flight, and charges each chain a slice of 64 KiB whatever its hole holds. From sources 200 ms away that is 80 chains a second, and 850 had holes. This would explain the best rate, but not why it fell.
-- No block can be filled until every chain in it has come, so the tape stands still until the last chains are fetched, and the replica asks for whole blocks meanwhile.
-- The nearest peers are asked first, and they lack the same batches.
+| In virtual time, to the next half second | Before | After |
+|---|---|---|
+| 15 of 150 nodes return from afar, and lack 36 KB of each of 135 chains: seconds until the last has all | 3.5 | 2.0 |
+| The chains that the typical one still lacks after 1 s | 100 | 50 |
 
-A simulated venue of 300 at 3,000 orders/s, with 10 s cut, caught up in 2.3 s. The simulator has no replicas, so it cannot show the second cause.
+`a_far_node_that_lacks_a_little_of_many_chains_fetches_them_together` lacked 32 of 80 chains without the fix.
 
-**To try first.** Keep the answers to a pace and not to a window, so that distance does not matter. Ask for no whole block while the stream's own catching up is making headway.
+**What may be left.** None of this is proved.
+
+- The window explains the real node's best rate, but not why that fell.
+- No block can be filled until every chain in it has come. So the tape stands still until the last chains are fetched, and the replica asks for whole blocks meanwhile. The simulator has no replicas, so it cannot show that. To ask for none while the stream replays would need a bound, since a member can cause replays.
+- Neighbours share nothing. They all fetch the chains in the same order, and each from afar. In the first half second each also sends about 19 fetches for a chain, mostly to neighbours that lack it too.

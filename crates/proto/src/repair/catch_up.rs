@@ -137,6 +137,12 @@ impl CatchUp {
         }
     }
 
+    /// What these fetches should bring, if nothing cuts them short.
+    pub fn likely_bytes(&self, fetches: &[Fetch]) -> u32 {
+        let bytes = fetches.iter().map(|it| it.until.since(it.after).saturating_mul(self.order_bytes));
+        bytes.fold(0, u64::saturating_add).try_into().unwrap_or(u32::MAX)
+    }
+
     /// What each helper should bring while the source answers `fetch`. It is less, so that it has come by the round's end.
     pub fn helpers_fetches(&mut self, fetch: Fetch) -> Vec<Fetch> {
         let mut fetches = Vec::new();

@@ -33,6 +33,7 @@ use evencast_types::{Instant, NodeId, Now};
 use rustc_hash::FxHashMap;
 
 use crate::admission::cost;
+use crate::admission::pace::Pace;
 use crate::context::Context;
 use crate::crypto::Suite;
 use crate::repair::neighbours::Neighbours;
@@ -52,6 +53,11 @@ use withheld::Withheld;
 /// What all sources together may send at once, and twice that for live repair. It is well under a socket's
 /// buffer, so that catching up does not push out timed copies.
 const IN_FLIGHT_BYTES: u32 = 1 << 20;
+/// Far sources would leave the node idle for most of each round trip. So a node that has time may ask beyond that, at the
+/// pace at which it takes answers in. They then come as far apart as they were asked for, but for this much at once.
+const PACED_BURST: Duration = Duration::from_millis(20);
+/// Near sources are asked faster than that, which must not count against far ones for long.
+const MOST_PACED_DEBT: Duration = Duration::from_millis(100);
 const DRAIN_EVERY: Duration = Duration::from_micros(200);
 const QUEUE_RETRY: Duration = Duration::from_millis(20);
 
@@ -61,6 +67,7 @@ pub(crate) struct Repair {
     /// May hold times that have since changed.
     timers: BinaryHeap<Reverse<(Instant, NodeId)>>,
     in_flight_bytes: u32,
+    asking: Pace,
     holding_up_start: usize,
     trust: Trust,
     lag: Lag,
@@ -323,15 +330,19 @@ impl Repair {
 
         // Others' claims can fill the room, so a live repair never waits for it.
         let room_bytes = IN_FLIGHT_BYTES * if want.is_live() { 2 } else { 1 };
-        let room = if self.in_flight_bytes + want.catch_up.slice_bytes() <= room_bytes {
+        let is_in_pace = context.lag.is_zero() && self.asking.allows(now.mono, PACED_BURST);
+        let room = if is_in_pace || self.in_flight_bytes + want.catch_up.slice_bytes() <= room_bytes {
             Some(Room::Window { others_bytes: self.in_flight_bytes })
         } else {
             want.is_live().then_some(Room::OneBatch)
         };
         let room = room.filter(|_| streams.store.has_room() && streams.is_within_rate(now.mono, publisher));
-        if !room.is_some_and(|room| want.ask(now.mono, context, neighbours, streams, publisher, room)) {
+        let Some(work) = room.and_then(|it| want.ask(now.mono, context, neighbours, streams, publisher, it))
+        else {
             return Some(now.mono + QUEUE_RETRY);
-        }
+        };
+        self.asking.charge(now.mono, work);
+        self.asking.cap(now.mono, MOST_PACED_DEBT);
         self.in_flight_bytes += want.in_flight_bytes;
         Some(want.due)
     }

@@ -344,7 +344,8 @@ impl Want {
         Some(before)
     }
 
-    /// Starts a round for the holes in `publisher`'s chain. False if there is nobody to ask.
+    /// Starts a round for the holes in `publisher`'s chain. Returns how long its first slice should take to take in, or
+    /// none if there is nobody to ask.
     pub fn ask<L: Store>(
         &mut self,
         now: Instant,
@@ -353,7 +354,7 @@ impl Want {
         streams: &Streams<L>,
         publisher: NodeId,
         room: Room,
-    ) -> bool {
+    ) -> Option<Duration> {
         self.suspects.clear();
         let (head, frontier) = (streams.head(publisher).end, streams.frontier(publisher));
         let hole = self.first_hole(streams, publisher);
@@ -363,11 +364,9 @@ impl Want {
         if !afar.is_empty() {
             self.catch_up.window_bytes = self.catch_up.window_bytes.max(famine::WINDOW_BYTES);
         }
-        let Some(peer) =
-            source.or(afar.first().copied()).or_else(|| self.choose_source(context, neighbours, publisher))
-        else {
-            return false;
-        };
+        let peer = source
+            .or(afar.first().copied())
+            .or_else(|| self.choose_source(context, neighbours, publisher))?;
         let (window_bytes, others_bytes) = match room {
             Room::Window { others_bytes } if self.awaits_publisher => (NEAR_WINDOW_BYTES, others_bytes),
             Room::Window { others_bytes } => (self.catch_up.round_bytes(), others_bytes),
@@ -442,7 +441,7 @@ impl Want {
             last_piece_at: None,
             answer: None,
         });
-        true
+        Some(take_in(self.catch_up.likely_bytes(&fetches).min(self.in_flight_bytes)))
     }
 
     /// Each turn moves on to the next kind of source, so that no set of peers can hold a want captive.

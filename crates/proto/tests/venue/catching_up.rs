@@ -215,3 +215,32 @@ fn a_far_node_goes_on_gaining_when_no_more_live_copies_can_wait() {
 fn a_far_node_catches_up_on_30_s_of_the_venues_full_rate_in_10_s() {
     assert!(time_to_catch_up(140, 30) <= ms(10_000));
 }
+
+#[test]
+fn a_far_node_that_lacks_a_little_of_many_chains_fetches_them_together() {
+    const PUBLISHERS: usize = 80;
+    let mut net = Net::new(PUBLISHERS + 1, 2);
+    net.places_us = Vec::from_iter((0..PUBLISHERS as u64).map(|it| it % 5 * 1000).chain([150_000]));
+    net.is_tapped = false;
+    let mut net = net.started();
+    net.tape().fetched_bytes_per_s = 1.0;
+    let round = |net: &mut Net, orders| {
+        (0..PUBLISHERS).for_each(|publisher| _ = net.publish(publisher, orders, 200, Duration::ZERO));
+        net.run(ms(200));
+    };
+    let ends = |net: &mut Net, node| {
+        Vec::from_iter(
+            (0..PUBLISHERS).map(|it| net.core(node).store().last(id(it)).map(|it| it.header().end())),
+        )
+    };
+    net.passes = Box::new(|from, to| from.max(to) < PUBLISHERS);
+    (0..4).for_each(|_| round(&mut net, 30));
+    net.run(ms(400));
+    let missed = ends(&mut net, 0);
+    heal(&mut net);
+    round(&mut net, 1);
+    // The later batch shows the hole. One round trip then brings a first batch or two, and the next the rest.
+    net.run(ms(1100));
+    let lacked = ends(&mut net, PUBLISHERS).iter().zip(&missed).filter(|(has, end)| has < end).count();
+    assert_eq!(lacked, 0);
+}
