@@ -19,10 +19,19 @@ const QUARTER_TURN: EdwardsPoint = EIGHT_TORSION[2];
 const ROOT_OF_MINUS_ONE: Tight =
     tight([0x61b274a0ea0b0, 0xd5a5fc8f189d, 0x7ef5e9cbd0c60, 0x78595a6804c9e, 0x2b8324804fc1d]);
 
-/// A point made ready to be added, on two cache lines: y + x, y - x and 2·d·x·y.
+/// A point made ready to be added, on two cache lines: y + x, y - x and 2·d·x·y. A spare word lets it be loaded whole.
 #[derive(Clone, Copy)]
-#[repr(align(128))]
-pub struct Addend(pub [Limbs; 3]);
+#[repr(C, align(128))]
+pub struct Addend(pub [Limbs; 3], pub u64);
+
+impl Addend {
+    pub fn new(parts: [Limbs; 3]) -> Self {
+        Self(parts, 0)
+    }
+}
+
+/// Least first. A clear bit stands for -1, and so does each digit past these.
+pub type Digits = [u8; 32];
 
 pub struct Comb<const BLOCKS: usize, const TEETH: usize, const COLUMNS: usize, E = Addend> {
     pub entries: Box<[E]>,
@@ -51,15 +60,14 @@ impl<const BLOCKS: usize, const TEETH: usize, const COLUMNS: usize, E: From<Adde
         let both: Vec<_> = sums.into_iter().flat_map(|sum| [sum, sum + QUARTER_TURN]).collect();
         let entry = |pair: &[CompressedEdwardsY]| {
             let (y, x) = (from_bytes(pair[0].0), product(from_bytes(pair[1].0), ROOT_OF_MINUS_ONE));
-            Addend([carried(plus(y, x)).0, carried(minus(y, x)).0, product(product(x, y), TWICE_D).0])
+            Addend::new([carried(plus(y, x)).0, carried(minus(y, x)).0, product(product(x, y), TWICE_D).0])
         };
         Self {
             entries: EdwardsPoint::compress_batch_alloc(&both).chunks(2).map(entry).map(E::from).collect(),
         }
     }
 
-    /// Least first. A clear bit stands for -1, and so does each digit past these.
-    fn digits(scalar: &Scalar) -> [u8; 32] {
+    pub fn digits(scalar: &Scalar) -> Digits {
         static ALL_ONES: LazyLock<Vec<Scalar>> = LazyLock::new(|| {
             std::iter::successors(Some(Scalar::ZERO), |ones| Some(ones + ones + Scalar::ONE))
                 .take(300)
@@ -89,8 +97,9 @@ impl<const BLOCKS: usize, const TEETH: usize, const COLUMNS: usize, E: From<Adde
         terms
     }
 
+    /// The entry for a column of `block` whose digits are `signs`, and whether it is to be subtracted.
     #[inline(always)]
-    fn pick(&self, block: usize, signs: usize) -> (&E, bool) {
+    pub fn pick(&self, block: usize, signs: usize) -> (&E, bool) {
         let is_minus = signs < Self::PER_BLOCK;
         let flip = usize::from(is_minus).wrapping_neg();
         (&self.entries[block * Self::PER_BLOCK + (signs ^ flip) % Self::PER_BLOCK], is_minus)

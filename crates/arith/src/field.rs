@@ -2,6 +2,7 @@
 
 use fiat_crypto::curve25519_64::*;
 
+use crate::Group;
 use crate::inverse::quick_inverse;
 
 /// Least first, each worth 2^51 of the one before.
@@ -55,11 +56,30 @@ pub fn from_bytes(mut bytes: [u8; 32]) -> Tight {
     number
 }
 
-/// The encoding of the point (x/z, y/z).
-pub fn encode([x, y, z]: [Tight; 3]) -> [u8; 32] {
-    let inverse = quick_inverse(z).unwrap_or_else(|| power_inverse(z));
-    let mut bytes = to_bytes(product(y, inverse));
-    bytes[31] |= to_bytes(product(x, inverse))[0] << 7;
+/// The encoding of each point (x/z, y/z). They share one inversion, of the product of every z, so none may be zero.
+pub fn encode_all(points: &[[Tight; 3]]) -> Group<[u8; 32]> {
+    let Some(([.., first], rest)) = points.split_first() else { return Group::new() };
+    // Before each of the rest, the product of every z so far.
+    let mut all = *first;
+    let before = rest.iter().map(|[.., z]| {
+        let next = product(all, *z);
+        std::mem::replace(&mut all, next)
+    });
+    let before = Group::from_iter(before);
+    let mut inverse = quick_inverse(all).unwrap_or_else(|| power_inverse(all));
+    let mut encodings = Group::new();
+    for (&[x, y, z], before) in rest.iter().zip(before).rev() {
+        encodings.push(encode(x, y, product(inverse, before)));
+        inverse = product(inverse, z);
+    }
+    encodings.push(encode(points[0][0], points[0][1], inverse));
+    encodings.reverse();
+    encodings
+}
+
+fn encode(x: Tight, y: Tight, inverse_of_z: Tight) -> [u8; 32] {
+    let mut bytes = to_bytes(product(y, inverse_of_z));
+    bytes[31] |= to_bytes(product(x, inverse_of_z))[0] << 7;
     bytes
 }
 

@@ -17,7 +17,12 @@ mod plain;
 mod words;
 
 pub use bytes::add_products;
-pub use multiples::Multiples;
+pub use multiples::{Multiples, Sum, encode_sums};
+
+/// So many signatures are checked as cheaply as any more.
+pub const FULL_GROUP: usize = 8;
+/// Something for each signature of those that are checked together.
+pub type Group<T> = smallvec::SmallVec<[T; FULL_GROUP]>;
 
 /// Begins to load `value` into the cache, and does not wait for it.
 #[inline]

@@ -30,7 +30,7 @@ impl Parts {
     }
 
     #[inline(always)]
-    fn plus(&self, (Addend(entry), is_minus): (&Addend, bool)) -> Self {
+    fn plus(&self, (Addend(entry, ..), is_minus): (&Addend, bool)) -> Self {
         let ([x, y, z], t, flip) = (self.xyz(), times(self.0[0], self.0[3]), usize::from(is_minus));
         let (a, b) = (times(minus(y, x), loose(entry[1 - flip])), times(plus(y, x), loose(entry[flip])));
         let (c, d) = (times(relaxed(t), loose(entry[2])), carried(plus(z, z)));
@@ -51,7 +51,7 @@ pub fn sum_of(key: &KeyComb, k: &Scalar, base: &BaseComb, s: &Scalar) -> [Tight;
     }
     // A key's table is seldom in cache. Touched together, its lines come together.
     std::hint::black_box(
-        terms.iter().flatten().fold(0, |all, (Addend(entry), _)| all ^ entry[0][0] ^ entry[2][0]),
+        terms.iter().flatten().fold(0, |all, (Addend(entry, ..), _)| all ^ entry[0][0] ^ entry[2][0]),
     );
     let mut sum = Parts([ZERO, ONE, ONE, ONE].map(relaxed));
     for term in terms {

@@ -19,7 +19,7 @@ type Words = [u64; 4];
 pub struct WordAddend([Words; 3]);
 
 impl From<Addend> for WordAddend {
-    fn from(Addend(parts): Addend) -> Self {
+    fn from(Addend(parts, ..): Addend) -> Self {
         let words = |bytes: [u8; 32]| std::array::from_fn(|at| u64::from_le_bytes(bytes.as_chunks().0[at]));
         Self(parts.map(|limbs| words(to_bytes(tight(limbs)))))
     }

@@ -25,13 +25,16 @@ fn main() {
                 (secret.public(), digest, Production::sign(secret, &digest))
             })
             .collect();
-        let mut rounds = [(); ROUNDS].map(|()| {
-            let start = Instant::now();
-            assert!(signed.iter().all(|(key, digest, signature)| Production::verify(key, digest, signature)));
-            start.elapsed() / CHECKS
-        });
-        rounds.sort();
-        let [best, median, worst] = [0, ROUNDS / 2, ROUNDS - 1].map(|at| rounds[at]);
-        println!("{name}: {median:.2?} a check, from {best:.2?} to {worst:.2?}");
+        let signed = Vec::from_iter(signed.iter().map(|(key, digest, signature)| (key, *digest, *signature)));
+        for group in [1, 2, 4, 8] {
+            let mut rounds = [(); ROUNDS].map(|()| {
+                let start = Instant::now();
+                assert!(signed.chunks(group).flat_map(Production::verify_each).all(|holds| holds));
+                start.elapsed() / CHECKS
+            });
+            rounds.sort();
+            let [best, median, worst] = [0, ROUNDS / 2, ROUNDS - 1].map(|at| rounds[at]);
+            println!("{name}, {group} at a time: {median:.2?} a check, from {best:.2?} to {worst:.2?}");
+        }
     }
 }

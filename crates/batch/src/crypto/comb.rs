@@ -8,12 +8,12 @@ use std::sync::{Arc, LazyLock, OnceLock, PoisonError, RwLock};
 
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use curve25519_dalek::scalar::Scalar;
-use evencast_arith::Multiples;
+use evencast_arith::{Group, Multiples, Sum, encode_sums};
 use evencast_types::PublicKey;
 use rustc_hash::FxHashMap;
 use sha2::{Digest, Sha512};
 
-use crate::crypto::Signature;
+use crate::crypto::Signed;
 
 /// Of the keys that no roster lists. Anyone can make such keys up, so past this all of them are forgotten.
 const MOST_UNLISTED: usize = 256;
@@ -59,17 +59,19 @@ impl Known {
         self.table.get_or_init(make).as_ref()
     }
 
-    fn holds(&self, key: &PublicKey, message: &[u8], signature: &Signature) -> bool {
-        if self.table.get().is_none() && self.checks.fetch_add(1, Ordering::Relaxed) < CHECKS_BEFORE_TABLE {
-            return false;
-        }
-        self.table(key).is_some_and(|table| holds_by(table, key, message, signature))
+    /// Counts a check, and gives the table if the key has earned one.
+    fn earned_table(&self, key: &PublicKey) -> Option<&Multiples> {
+        let is_new = self.table.get().is_none() && self.checks.fetch_add(1, Ordering::Relaxed) < CHECKS_BEFORE_TABLE;
+        if is_new { None } else { self.table(key) }
     }
 }
 
-fn look_up(key: &PublicKey) -> Arc<Known> {
-    let known = KEYS.read().unwrap_or_else(PoisonError::into_inner).get(key);
-    known.unwrap_or_else(|| KEYS.write().unwrap_or_else(PoisonError::into_inner).add_unlisted(key))
+fn look_up(group: &[Signed<'_>]) -> Group<Arc<Known>> {
+    let keys = KEYS.read().unwrap_or_else(PoisonError::into_inner);
+    let known = Group::from_iter(group.iter().map(|it| keys.get(it.key)));
+    drop(keys);
+    let add = |key| KEYS.write().unwrap_or_else(PoisonError::into_inner).add_unlisted(key);
+    known.into_iter().zip(group).map(|(known, it)| known.unwrap_or_else(|| add(it.key))).collect()
 }
 
 /// The tables of these keys stay, whatever other keys come.
@@ -86,22 +88,36 @@ pub fn prepare_key(key: &PublicKey) {
 
 /// True only for a signature that holds under ZIP 215. False says nothing: the key may have no
 /// table yet, or the signature may hold only with the cofactor.
-pub(super) fn holds(key: &PublicKey, message: &[u8], signature: &Signature) -> bool {
-    look_up(key).holds(key, message, signature)
+pub(super) fn each_holds(group: &[Signed<'_>]) -> Group<bool> {
+    let known = look_up(group);
+    each_holds_by(group, known.iter().zip(group).map(|(known, it)| known.earned_table(it.key)))
 }
 
-/// With a table of its own, since other tests' keys can empty the shared memo at any moment.
+/// With tables of their own, since other tests' keys can empty the shared memo at any moment.
 #[cfg(test)]
-pub(super) fn holds_by_table(key: &PublicKey, message: &[u8], signature: &Signature) -> bool {
-    Known::default().table(key).is_some_and(|table| holds_by(table, key, message, signature))
+pub(super) fn each_holds_by_table(group: &[Signed<'_>]) -> Group<bool> {
+    let known = Vec::from_iter(group.iter().map(|_| Known::default()));
+    each_holds_by(group, known.iter().zip(group).map(|(known, it)| known.table(it.key)))
 }
 
-fn holds_by(table: &Multiples, key: &PublicKey, message: &[u8], signature: &Signature) -> bool {
-    let [r, s] = signature.as_chunks::<32>().0 else { return false };
-    let Some(s) = Scalar::from_canonical_bytes(*s).into_option() else { return false };
+fn each_holds_by<'a>(group: &[Signed<'_>], tables: impl Iterator<Item = Option<&'a Multiples>>) -> Group<bool> {
+    let (mut sums, mut has_sum) = (Group::new(), Group::new());
+    for (signed, table) in group.iter().zip(tables) {
+        let sum = table.and_then(|table| nonce_of(signed, table));
+        has_sum.push(sum.is_some());
+        sums.extend(sum);
+    }
+    let mut nonces = encode_sums(&sums).into_iter();
+    let holds = |(it, has_sum): (&Signed<'_>, bool)| has_sum && nonces.next().as_ref() == it.signature.first_chunk();
+    group.iter().zip(has_sum).map(holds).collect()
+}
+
+/// The point that the first half of a true signature encodes.
+fn nonce_of<'a>(&Signed { key, message, signature }: &Signed<'_>, point: &'a Multiples) -> Option<Sum<'a>> {
+    let [r, s] = signature.as_chunks::<32>().0 else { return None };
+    let s = Scalar::from_canonical_bytes(*s).into_option()?;
     let k = Sha512::new().chain_update(r).chain_update(key.0).chain_update(message).finalize();
-    let k = Scalar::from_bytes_mod_order_wide(&k.into());
-    table.combine(&k, &s) == *r
+    Some(Sum { point, k: Scalar::from_bytes_mod_order_wide(&k.into()), s })
 }
 
 #[cfg(test)]
@@ -132,9 +148,12 @@ mod tests {
             let (key, mut digest, mut signature) = (secret.public(), digest, Production::sign(&secret, &digest));
             // Other tests' keys can empty the shared memo at any moment.
             let known = Known::default();
-            prop_assert_eq!([(); 4].map(|()| known.holds(&key, &digest, &signature)), [false, false, true, true]);
+            let holds = |message: &Hash, signature: &_| {
+                each_holds_by(&[Signed { key: &key, message, signature }], [known.earned_table(&key)].into_iter())[0]
+            };
+            prop_assert_eq!([(); 4].map(|()| holds(&digest, &signature)), [false, false, true, true]);
             *signature.iter_mut().chain(&mut digest).nth(bit / 8).unwrap() ^= 1 << (bit % 8);
-            prop_assert!(!known.holds(&key, &digest, &signature));
+            prop_assert!(!holds(&digest, &signature));
             prop_assert!(!Production::verify(&key, &digest, &signature));
         }
     }

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use zeroize::Zeroizing;
 
 pub use comb::prepare_key;
+pub use evencast_arith::{FULL_GROUP, Group};
 
 pub const TAG_BYTES: usize = 16;
 pub type Tag = [u8; TAG_BYTES];
@@ -21,6 +22,14 @@ pub type Signature = [u8; 64];
 /// An ephemeral public key and a tag.
 pub type NoiseMessage = [u8; 48];
 pub type SessionKey = [u8; 16];
+
+/// A signature, and what it should be of.
+#[derive(Clone, Copy)]
+struct Signed<'a> {
+    key: &'a PublicKey,
+    message: &'a [u8],
+    signature: &'a Signature,
+}
 
 /// The two sides of a handshake, as one of them sees it.
 #[derive(Clone, Copy)]
@@ -80,6 +89,10 @@ pub trait Suite: Send + Sync + 'static {
     fn open(cipher: &Self::Cipher, nonce: [u8; 12], header: &[u8], sealed: &mut [u8]) -> bool;
     fn sign(key: &SecretKey, digest: &Hash) -> Signature;
     fn verify(key: &PublicKey, digest: &Hash, signature: &Signature) -> bool;
+    /// What [`Self::verify`] says of each. Up to [`FULL_GROUP`] may cost less together.
+    fn verify_each(group: &[(&PublicKey, Hash, Signature)]) -> Group<bool> {
+        group.iter().map(|(key, digest, signature)| Self::verify(key, digest, signature)).collect()
+    }
     /// These members' signatures will come again and again.
     fn follow_roster(_roster: &Roster) {}
     /// Begins to load `cipher` into the cache.
@@ -134,7 +147,11 @@ impl Suite for Production {
     }
 
     fn verify(key: &PublicKey, digest: &Hash, signature: &Signature) -> bool {
-        verify(key, digest, signature)
+        verify_each(&[Signed { key, message: digest, signature }])[0]
+    }
+
+    fn verify_each(group: &[(&PublicKey, Hash, Signature)]) -> Group<bool> {
+        verify_each(&Group::from_iter(group.iter().map(|(key, message, signature)| Signed { key, message, signature })))
     }
 
     fn read_ahead(cipher: &Self::Cipher) {
@@ -146,7 +163,15 @@ impl Suite for Production {
     }
 }
 
-fn verify(key: &PublicKey, message: &[u8], signature: &Signature) -> bool {
-    comb::holds(key, message, signature)
-        || VerificationKey::try_from(key.0).and_then(|key| key.verify(&(*signature).into(), message)).is_ok()
+/// A table can only say yes. What it does not pass goes to the library.
+fn verify_each(group: &[Signed<'_>]) -> Group<bool> {
+    let mut verdicts = comb::each_holds(group);
+    for (holds, signed) in verdicts.iter_mut().zip(group) {
+        *holds = *holds || holds_by_library(signed);
+    }
+    verdicts
+}
+
+fn holds_by_library(&Signed { key, message, signature }: &Signed<'_>) -> bool {
+    VerificationKey::try_from(key.0).and_then(|key| key.verify(&(*signature).into(), message)).is_ok()
 }
