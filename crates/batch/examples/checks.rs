@@ -25,7 +25,7 @@ fn main() {
                 (secret.public(), digest, Production::sign(secret, &digest))
             })
             .collect();
-        let signed = Vec::from_iter(signed.iter().map(|(key, digest, signature)| (key, *digest, *signature)));
+        let signed = Vec::from_iter(signed.iter().map(|(key, digest, signature)| (key, *digest, signature)));
         for group in [1, 2, 4, 8] {
             let mut rounds = [(); ROUNDS].map(|()| {
                 let start = Instant::now();

@@ -12,9 +12,9 @@ use std::thread::{JoinHandle, Thread};
 use std::time::Duration;
 
 use crossbeam_queue::ArrayQueue;
-use evencast_proto::{Production, Unchecked};
+use evencast_proto::{FULL_GROUP, Group, Production, Unchecked};
 use evencast_sys::host::{clock, seat};
-use evencast_types::{Instant, NodeId};
+use evencast_types::{Instant, NodeId, Sequence};
 
 use crate::port::{Parcel, Port};
 
@@ -33,8 +33,8 @@ const IDLE_BURST: Duration = Duration::from_millis(50);
 /// Each check earns it this much more. So under load at most twice as many stay awake as are needed, and the core
 /// thread seldom has to wake one.
 const IDLE_PER_CHECK: Duration = Duration::from_micros(8);
-/// About two checks. A helper that takes longer has been stalled.
-const PATIENCE: Duration = Duration::from_micros(50);
+/// About one full group of checks. A helper that takes longer has been stalled.
+const PATIENCE: Duration = Duration::from_micros(80);
 
 struct Bench {
     port: Option<Arc<Port>>,
@@ -49,12 +49,26 @@ impl Bench {
             && (!self.waiting.is_empty() || self.port.as_ref().is_some_and(|it| it.wants_a_reader()))
     }
 
+    /// Checks the first that wait, all together, and counts them.
+    fn check_some(&self) -> usize {
+        let group = Group::from_iter(std::iter::from_fn(|| self.waiting.pop()).take(FULL_GROUP));
+        if !group.is_empty() {
+            Unchecked::check_all::<Production>(&group);
+        }
+        group.len()
+    }
+
     fn await_check(&self, signature: &Unchecked) {
-        if signature.holds().is_none() {
-            let give_up = clock::mono() + PATIENCE;
-            while signature.holds().is_none() && clock::mono() < give_up {
-                // If a helper has this one, a later one has to be checked anyway.
-                self.waiting.pop().map_or_else(std::hint::spin_loop, |next| next.check::<Production>());
+        let mut give_up = None;
+        while signature.holds().is_none() {
+            // If a helper has this one, the later ones have to be checked anyway.
+            if self.check_some() == 0 {
+                std::hint::spin_loop();
+            }
+            if signature.holds().is_none()
+                && clock::mono() >= *give_up.get_or_insert_with(|| clock::mono() + PATIENCE)
+            {
+                return;
             }
         }
     }
@@ -66,8 +80,8 @@ pub struct Helpers {
     helpers: Vec<JoinHandle<()>>,
     /// In order of arrival, each with whether it was put on the bench.
     tasks: VecDeque<(Arc<Unchecked>, bool)>,
-    /// Each one's publisher. A helper may be writing to the task itself.
-    publishers: VecDeque<NodeId>,
+    /// Each one's publisher and end. A helper may be writing to the task itself.
+    names: VecDeque<(NodeId, Sequence)>,
     /// How many of those are from the group before.
     overdue: usize,
 }
@@ -77,14 +91,7 @@ impl Helpers {
     pub fn new(most: usize, port: Option<Arc<Port>>) -> Self {
         let (waiting, sleepers) = (ArrayQueue::new(MOST_WAITING), ArrayQueue::new(most.max(1)));
         let bench = Arc::new(Bench { port, waiting, sleepers, is_closed: false.into() });
-        Self {
-            bench,
-            most,
-            helpers: Vec::new(),
-            tasks: VecDeque::new(),
-            publishers: VecDeque::new(),
-            overdue: 0,
-        }
+        Self { bench, most, helpers: Vec::new(), tasks: VecDeque::new(), names: VecDeque::new(), overdue: 0 }
     }
 
     /// While this holds, call [`Self::end_group`] again, whether or not more datagrams have come.
@@ -93,16 +100,14 @@ impl Helpers {
     }
 
     pub fn add(&mut self, signature: Unchecked) {
-        let (task, has_help) = (Arc::new(signature), self.awake() > 0);
-        let publisher = task.publisher;
-        let of_key = self.publishers.iter().filter(|&&other| other == publisher);
-        // Most come alone, and are not worth a place on the bench.
-        let is_shared = (has_help || (self.most > 0 && self.has_any()))
-            && of_key.count() < MOST_FOR_KEY
+        let (name, task) = ((signature.publisher, signature.end), Arc::new(signature));
+        // A datagram may carry its sender's batch before, which the core will have by then.
+        let is_shared = self.names.iter().filter(|other| other.0 == name.0).count() < MOST_FOR_KEY
+            && !self.names.contains(&name)
             && self.bench.waiting.push(Arc::clone(&task)).is_ok();
         self.tasks.push_back((task, is_shared));
-        self.publishers.push_back(publisher);
-        if self.bench.waiting.len() >= WORTH_WAKING + WORTH_ANOTHER * self.awake() {
+        self.names.push_back(name);
+        if self.bench.waiting.len() > WORTH_WAKING + WORTH_ANOTHER * self.awake() {
             self.wake();
         }
     }
@@ -118,7 +123,7 @@ impl Helpers {
             }
             take(task);
             self.tasks.pop_front();
-            self.publishers.pop_front();
+            self.names.pop_front();
             self.overdue = self.overdue.saturating_sub(1);
         }
         self.overdue = self.tasks.len();
@@ -167,9 +172,9 @@ fn help(bench: &Bench) {
             // Reading comes first, since one helper at most can do that, and the core thread can do the rest.
             while bench.has_work() {
                 let has_read = bench.port.as_ref().is_some_and(|port| port.read_for_the_core(&mut parcel));
-                if !has_read && let Some(task) = bench.waiting.pop() {
-                    task.check::<Production>();
-                    idle_allowance_whole_at = idle_allowance_whole_at - IDLE_PER_CHECK * IDLE_ONE_PART_IN;
+                if !has_read && let checked @ 1.. = bench.check_some() as u32 {
+                    idle_allowance_whole_at =
+                        idle_allowance_whole_at - IDLE_PER_CHECK * checked * IDLE_ONE_PART_IN;
                 } else if !has_read {
                     // Only the core thread can withdraw its invitation, and it may be waiting for this very core.
                     std::thread::yield_now();
@@ -199,7 +204,7 @@ mod tests {
 
     use evencast_proto::SecretKey;
     use evencast_proto::batch::{Draft, Header, Place};
-    use evencast_types::{Member, NodeId, Roster, Rules, Sequence, WallTime};
+    use evencast_types::{Member, NodeId, Roster, Rules, WallTime};
 
     use super::*;
 
@@ -265,7 +270,15 @@ mod tests {
     fn one_key_cannot_fill_the_bench() {
         let mut helpers = Helpers::new(1, None);
         (0..60).for_each(|place| helpers.add(signature(place, 4)));
-        assert_eq!(helpers.tasks.iter().filter(|(_, is_shared)| *is_shared).count(), 4 * MOST_FOR_KEY - 1);
+        assert_eq!(helpers.tasks.iter().filter(|(_, is_shared)| *is_shared).count(), 4 * MOST_FOR_KEY);
+    }
+
+    #[test]
+    fn a_node_without_helpers_checks_what_waits_together_but_no_batch_twice() {
+        let (mut helpers, mut verdicts) = (Helpers::new(0, None), Vec::new());
+        [1, 5, 2, 1].into_iter().for_each(|place| helpers.add(signature(place, 60)));
+        helpers.end_group(|signature| verdicts.push(signature.holds()));
+        assert_eq!(verdicts, [Some(true), Some(false), Some(true), None]);
     }
 
     #[test]

@@ -147,7 +147,8 @@ impl Wide {
     #[inline]
     #[target_feature(enable = "avx512f,avx512ifma")]
     pub fn minus(mut self, product: Self) -> Self {
-        for ((limb, other), of_p) in self.0.iter_mut().zip(product.0).zip([MASK - 18, MASK, MASK, MASK, MASK]) {
+        for ((limb, other), of_p) in self.0.iter_mut().zip(product.0).zip([MASK - 18, MASK, MASK, MASK, MASK])
+        {
             *limb = _mm512_sub_epi64(_mm512_add_epi64(*limb, _mm512_set1_epi64((of_p << 11) as i64)), other);
         }
         self

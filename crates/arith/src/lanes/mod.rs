@@ -23,7 +23,9 @@ pub type BaseComb = Comb<8, 8, 4>;
 
 /// Whether this processor multiplies in eight lanes: Intel's since Ice Lake, and AMD's since Zen 4.
 pub fn is_usable() -> bool {
-    is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512ifma") && is_x86_feature_detected!("bmi2")
+    is_x86_feature_detected!("avx512f")
+        && is_x86_feature_detected!("avx512ifma")
+        && is_x86_feature_detected!("bmi2")
 }
 
 /// Eight points (x/z, y/z), with t = x·y/z. Each coordinate is one product.

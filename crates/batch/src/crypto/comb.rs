@@ -61,7 +61,8 @@ impl Known {
 
     /// Counts a check, and gives the table if the key has earned one.
     fn earned_table(&self, key: &PublicKey) -> Option<&Multiples> {
-        let is_new = self.table.get().is_none() && self.checks.fetch_add(1, Ordering::Relaxed) < CHECKS_BEFORE_TABLE;
+        let is_new =
+            self.table.get().is_none() && self.checks.fetch_add(1, Ordering::Relaxed) < CHECKS_BEFORE_TABLE;
         if is_new { None } else { self.table(key) }
     }
 }
@@ -100,7 +101,10 @@ pub(super) fn each_holds_by_table(group: &[Signed<'_>]) -> Group<bool> {
     each_holds_by(group, known.iter().zip(group).map(|(known, it)| known.table(it.key)))
 }
 
-fn each_holds_by<'a>(group: &[Signed<'_>], tables: impl Iterator<Item = Option<&'a Multiples>>) -> Group<bool> {
+fn each_holds_by<'a>(
+    group: &[Signed<'_>],
+    tables: impl Iterator<Item = Option<&'a Multiples>>,
+) -> Group<bool> {
     let (mut sums, mut has_sum) = (Group::new(), Group::new());
     for (signed, table) in group.iter().zip(tables) {
         let sum = table.and_then(|table| nonce_of(signed, table));
@@ -108,7 +112,8 @@ fn each_holds_by<'a>(group: &[Signed<'_>], tables: impl Iterator<Item = Option<&
         sums.extend(sum);
     }
     let mut nonces = encode_sums(&sums).into_iter();
-    let holds = |(it, has_sum): (&Signed<'_>, bool)| has_sum && nonces.next().as_ref() == it.signature.first_chunk();
+    let holds =
+        |(it, has_sum): (&Signed<'_>, bool)| has_sum && nonces.next().as_ref() == it.signature.first_chunk();
     group.iter().zip(has_sum).map(holds).collect()
 }
 

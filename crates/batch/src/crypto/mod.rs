@@ -90,7 +90,7 @@ pub trait Suite: Send + Sync + 'static {
     fn sign(key: &SecretKey, digest: &Hash) -> Signature;
     fn verify(key: &PublicKey, digest: &Hash, signature: &Signature) -> bool;
     /// What [`Self::verify`] says of each. Up to [`FULL_GROUP`] may cost less together.
-    fn verify_each(group: &[(&PublicKey, Hash, Signature)]) -> Group<bool> {
+    fn verify_each(group: &[(&PublicKey, Hash, &Signature)]) -> Group<bool> {
         group.iter().map(|(key, digest, signature)| Self::verify(key, digest, signature)).collect()
     }
     /// These members' signatures will come again and again.
@@ -150,8 +150,12 @@ impl Suite for Production {
         verify_each(&[Signed { key, message: digest, signature }])[0]
     }
 
-    fn verify_each(group: &[(&PublicKey, Hash, Signature)]) -> Group<bool> {
-        verify_each(&Group::from_iter(group.iter().map(|(key, message, signature)| Signed { key, message, signature })))
+    fn verify_each(group: &[(&PublicKey, Hash, &Signature)]) -> Group<bool> {
+        verify_each(&Group::from_iter(group.iter().map(|(key, message, signature)| Signed {
+            key,
+            message,
+            signature,
+        })))
     }
 
     fn read_ahead(cipher: &Self::Cipher) {

@@ -85,7 +85,9 @@ fn torsion_in_the_key_or_the_nonce_changes_no_verdict() {
 /// A point's encoding, and its multiple of the base point if its part of small order is left out.
 fn point() -> impl Strategy<Value = ([u8; 32], Scalar)> {
     let scalar = || any::<[u8; 32]>().prop_map(Scalar::from_bytes_mod_order);
-    let with_torsion = |(it, torsion): (Scalar, usize)| ((EdwardsPoint::mul_base(&it) + EIGHT_TORSION[torsion]).compress().0, it);
+    let with_torsion = |(it, torsion): (Scalar, usize)| {
+        ((EdwardsPoint::mul_base(&it) + EIGHT_TORSION[torsion]).compress().0, it)
+    };
     prop_oneof![
         6 => (scalar(), Just(0)).prop_map(with_torsion),
         1 => (scalar(), 1..8_usize).prop_map(with_torsion),

@@ -8,12 +8,12 @@ use std::hint::black_box;
 use std::ops::Deref;
 use std::sync::{Arc, OnceLock};
 
-use evencast_types::{Arrival, NodeId, Now, PublicKey, Roster};
+use evencast_types::{Arrival, NodeId, Now, PublicKey, Roster, Sequence};
 use smallvec::SmallVec;
 
 use super::Core;
 use crate::admission::cost;
-use crate::crypto::Suite;
+use crate::crypto::{Group, Suite};
 use crate::session::keyring::{Arrived, Keyring};
 use crate::store::{Record, Store};
 use crate::stream::Checked;
@@ -24,6 +24,7 @@ use crate::wire::{BodyKey, Datagram, Envelope, Head, Lane};
 /// A timed batch that waits for its signature to be checked, and perhaps for its shards to be decoded first.
 pub struct Unchecked {
     pub publisher: NodeId,
+    pub end: Sequence,
     /// Only the publisher's newest is tried.
     key: PublicKey,
     form: Form,
@@ -48,6 +49,10 @@ impl Unchecked {
     fn under(key: PublicKey, publisher: NodeId, arrived: Now, form: Form, roster: &Arc<Roster>) -> Self {
         Self {
             publisher,
+            end: match &form {
+                Form::Whole(batch) => batch.header().end(),
+                Form::Locked { body, .. } => body.key.end,
+            },
             key,
             form,
             arrived,
@@ -58,11 +63,27 @@ impl Unchecked {
     }
 
     pub fn check<S: Suite>(&self) {
-        let batch = match &self.form {
-            Form::Whole(batch) => Some(batch),
-            Form::Locked { body, .. } => body.unlock::<S>().map(|(batch, _)| batch),
-        };
-        _ = self.holds.set(batch.is_some_and(|it| it.is_signed_by::<S>(self.roster.name(), &[self.key])));
+        Self::check_all::<S>(&[self]);
+    }
+
+    /// Up to [`FULL_GROUP`](crate::FULL_GROUP) cost less together. No verdict depends on another.
+    pub fn check_all<S: Suite>(group: &[impl Deref<Target = Self>]) {
+        let (mut whole, mut signatures) = (Group::new(), Group::new());
+        for it in group {
+            let batch = match &it.form {
+                Form::Whole(batch) => Some(batch),
+                Form::Locked { body, .. } => body.unlock::<S>().map(|(batch, _)| batch),
+            };
+            if let Some(batch) = batch {
+                signatures.push((&it.key, batch.place().digest(it.roster.name()), batch.signature()));
+                whole.push(it);
+            } else {
+                _ = it.holds.set(false);
+            }
+        }
+        for (it, holds) in whole.into_iter().zip(S::verify_each(&signatures)) {
+            _ = it.holds.set(holds);
+        }
     }
 
     /// None until [`Self::check`] has returned.
@@ -258,7 +279,7 @@ impl<S: Suite, L: Store> Core<S, L> {
 
 #[cfg(test)]
 mod tests {
-    use evencast_types::{Instant, Member, NodeId, Rules, Sequence, WallTime};
+    use evencast_types::{Instant, Member, NodeId, Rules, WallTime};
 
     use super::*;
     use crate::crypto::{Production, SecretKey};
@@ -289,8 +310,7 @@ mod tests {
         });
 
         assert!(!true_one.is_proven(&roster));
-        true_one.check::<Production>();
-        forged.check::<Production>();
+        Unchecked::check_all::<Production>(&[&forged, &true_one]);
         assert!(true_one.is_proven(&roster));
         assert!(!forged.is_proven(&roster) && !true_one.is_proven(&revoked));
     }
