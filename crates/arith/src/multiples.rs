@@ -8,7 +8,7 @@ use curve25519_dalek::scalar::Scalar;
 
 use crate::comb::Comb;
 use crate::field::{Tight, encode_all};
-use crate::{Group, plain};
+use crate::{FULL_GROUP, Group, plain};
 #[cfg(target_arch = "x86_64")]
 use crate::{lanes, words};
 
@@ -24,7 +24,7 @@ pub struct Multiples(Form);
 
 enum Form {
     #[cfg(target_arch = "x86_64")]
-    Lanes(lanes::KeyComb, lanes::Lanes),
+    Lanes(lanes::KeyComb),
     #[cfg(target_arch = "x86_64")]
     Words(words::KeyComb),
     Plain(plain::KeyComb),
@@ -33,9 +33,9 @@ enum Form {
 impl Multiples {
     pub fn new(point: EdwardsPoint) -> Self {
         #[cfg(target_arch = "x86_64")]
-        if let Some(lanes) = lanes::Lanes::usable().next() {
+        if lanes::is_usable() {
             LazyLock::force(&LANE_BASE);
-            return Self(Form::Lanes(Comb::new(point), lanes));
+            return Self(Form::Lanes(Comb::new(point)));
         } else if words::is_usable() {
             LazyLock::force(&WORD_BASE);
             return Self(Form::Words(Comb::new(point)));
@@ -62,7 +62,7 @@ pub fn encode_sums(mut sums: &[Sum<'_>]) -> Group<[u8; 32]> {
         let done = points.len();
         match &point.0 {
             #[cfg(target_arch = "x86_64")]
-            Form::Lanes(_, lanes) => sum_in_lanes(*lanes, &sums[..lanes.take(sums.len())], &mut points),
+            Form::Lanes(_) => sum_in_lanes(sums, &mut points),
             #[cfg(target_arch = "x86_64")]
             // SAFETY: `new` makes this form only where the processor has the features.
             Form::Words(key) => points.push(unsafe { words::sum_of(key, k, &WORD_BASE, s) }),
@@ -73,15 +73,17 @@ pub fn encode_sums(mut sums: &[Sum<'_>]) -> Group<[u8; 32]> {
     encode_all(&points)
 }
 
+/// Takes the first of `sums`, and as many more as can share the lanes with it.
 #[cfg(target_arch = "x86_64")]
-fn sum_in_lanes(lanes: lanes::Lanes, sums: &[Sum<'_>], points: &mut Group<[Tight; 3]>) {
+fn sum_in_lanes(sums: &[Sum<'_>], points: &mut Group<[Tight; 3]>) {
     let (mut keys, mut bases) = (Group::new(), Group::new());
-    for Sum { point, k, s } in sums {
-        let Form::Lanes(key, _) = &point.0 else { unreachable!("a processor has one form") };
+    for Sum { point, k, s } in &sums[..FULL_GROUP.min(1 << sums.len().ilog2())] {
+        let Form::Lanes(key) = &point.0 else { unreachable!("a processor has one form") };
         keys.push((key, lanes::KeyComb::digits(k)));
         bases.push((&*LANE_BASE, lanes::BaseComb::digits(s)));
     }
-    lanes.sum(&keys, &bases, points);
+    // SAFETY: `new` makes this form only where the processor has the features.
+    unsafe { lanes::sums_of(&keys, &bases, |point| points.push(point)) }
 }
 
 fn plain_sum(key: &plain::KeyComb, k: &Scalar, s: &Scalar) -> [Tight; 3] {
@@ -104,7 +106,6 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::FULL_GROUP;
 
     fn scalar() -> impl Strategy<Value = Scalar> {
         let edges = prop::sample::select(vec![Scalar::ZERO, Scalar::ONE, -Scalar::ONE]);
@@ -117,10 +118,10 @@ mod tests {
         fn each_form_gives_the_librarys_sums_in_a_group_of_any_size(
             group in prop::collection::vec((scalar(), scalar(), scalar(), prop_oneof![Just(0), 1..8_usize]), 0..=2 * FULL_GROUP)
         ) {
-            let mut forms: Vec<Box<dyn Fn(_) -> _>> = vec![Box::new(|point| Multiples(Form::Plain(Comb::new(point))))];
+            let mut forms = vec![Multiples::new as fn(_) -> _, |point| Multiples(Form::Plain(Comb::new(point)))];
             #[cfg(target_arch = "x86_64")]
-            for lanes in lanes::Lanes::usable() {
-                forms.push(Box::new(move |point| Multiples(Form::Lanes(Comb::new(point), lanes))));
+            if words::is_usable() {
+                forms.push(|point| Multiples(Form::Words(Comb::new(point))));
             }
             for make in forms {
                 let tables = Vec::from_iter(group.iter().map(|it| make(EdwardsPoint::mul_base(&it.0) + EIGHT_TORSION[it.3])));
