@@ -39,3 +39,16 @@ pub fn read_ahead<T: ?Sized>(value: &T) {
         }
     }
 }
+
+/// The same for a value that is shared. Its counts are asked for as this core's own, since it will clone or drop it.
+#[inline]
+pub fn read_shared_ahead<T>(shared: &std::sync::Arc<T>) {
+    // They come just before the value. If they ever did not, only time would be lost.
+    let _counts = std::sync::Arc::as_ptr(shared).wrapping_byte_sub(2 * size_of::<usize>());
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: it never faults, and a processor that lacks the instruction passes over it.
+    unsafe {
+        std::arch::asm!("prefetchw [{}]", in(reg) _counts, options(nostack, readonly, preserves_flags))
+    }
+    read_ahead(&**shared);
+}

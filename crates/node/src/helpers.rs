@@ -53,6 +53,7 @@ impl Bench {
     fn check_some(&self) -> usize {
         let group = Group::from_iter(std::iter::from_fn(|| self.waiting.pop()).take(FULL_GROUP));
         if !group.is_empty() {
+            Unchecked::read_all_ahead(group.iter());
             Unchecked::check_all::<Production>(&group);
         }
         group.len()
@@ -114,6 +115,7 @@ impl Helpers {
 
     /// Gives `take` the signatures in the order in which they were added. Some have yet to be checked.
     pub fn end_group(&mut self, mut take: impl FnMut(&Unchecked)) {
+        Unchecked::read_all_ahead(self.tasks.iter().map(|(task, _)| task));
         while let Some((task, is_shared)) = self.tasks.front() {
             if *is_shared && self.overdue == 0 && task.holds().is_none() && self.awake() > 0 {
                 break;

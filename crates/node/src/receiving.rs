@@ -189,8 +189,12 @@ impl Receiving {
         let mut count = 0;
         loop {
             count += self.unread().len();
-            for (arrived, bytes) in take(&mut self.parcel, &mut self.taken, usize::MAX) {
-                core.queue_datagram(arrived, bytes);
+            while !self.unread().is_empty() {
+                let group = Vec::from_iter(take(&mut self.parcel, &mut self.taken, DATAGRAMS_PER_TURN));
+                core.read_group_ahead(group.iter().map(|(_, bytes)| &**bytes));
+                for (arrived, bytes) in group {
+                    core.queue_datagram(arrived, bytes);
+                }
             }
             if count >= MOST_QUEUED_PER_TURN || !self.parcel.has_more || !self.read(began) {
                 return;

@@ -10,6 +10,8 @@ use crate::entry::LogEntry;
 const PAGE_RECORDS: usize = 128;
 /// A page takes no more once it has this much, since its records are freed together.
 const PAGE_BYTES: u64 = 128 * 1024;
+/// A slot is cold until it is filled, and that waits for every line of it.
+const SLOTS_AHEAD: usize = 3;
 
 /// A run of records that follow one another.
 #[derive(Clone)]
@@ -57,6 +59,9 @@ impl Recent {
         let page = self.0.back_mut().expect("there is one");
         page.slots[page.count].set(entry).expect("a slot is filled once");
         page.count += 1;
+        if let Some(later) = page.slots.get(page.count + SLOTS_AHEAD) {
+            evencast_arith::read_ahead(later);
+        }
     }
 
     /// The page that has this position, unless that is before them all.

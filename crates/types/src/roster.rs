@@ -119,7 +119,9 @@ pub enum RosterError {
     Rules,
 }
 
+// Threads read it while another clones its `Arc` for each batch. So aligned, it shares no cache line with those counts.
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[repr(align(64))]
 pub struct Roster {
     name: String,
     seed: [u8; 32],

@@ -8,7 +8,7 @@ use std::sync::{Arc, LazyLock, OnceLock, PoisonError, RwLock};
 
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use curve25519_dalek::scalar::Scalar;
-use evencast_arith::{Group, Multiples, Sum, encode_sums};
+use evencast_arith::{Group, Multiples, Sum, encode_sums, read_shared_ahead};
 use evencast_types::PublicKey;
 use rustc_hash::FxHashMap;
 use sha2::{Digest, Sha512};
@@ -30,8 +30,8 @@ struct Keys {
 }
 
 impl Keys {
-    fn get(&self, key: &PublicKey) -> Option<Arc<Known>> {
-        self.listed.get(key).or_else(|| self.unlisted.get(key)).cloned()
+    fn get(&self, key: &PublicKey) -> Option<&Arc<Known>> {
+        self.listed.get(key).or_else(|| self.unlisted.get(key))
     }
 
     fn add_unlisted(&mut self, key: &PublicKey) -> Arc<Known> {
@@ -42,7 +42,7 @@ impl Keys {
     }
 
     fn list(&mut self, keys: impl Iterator<Item = PublicKey>) {
-        self.listed = keys.map(|key| (key, self.get(&key).unwrap_or_default())).collect();
+        self.listed = keys.map(|key| (key, self.get(&key).cloned().unwrap_or_default())).collect();
     }
 }
 
@@ -69,7 +69,8 @@ impl Known {
 
 fn look_up(group: &[Signed<'_>]) -> Group<Arc<Known>> {
     let keys = KEYS.read().unwrap_or_else(PoisonError::into_inner);
-    let known = Group::from_iter(group.iter().map(|it| keys.get(it.key)));
+    let found = Group::from_iter(group.iter().map(|it| keys.get(it.key).inspect(|it| read_shared_ahead(it))));
+    let known = Group::from_iter(found.into_iter().map(Option::<&_>::cloned));
     drop(keys);
     let add = |key| KEYS.write().unwrap_or_else(PoisonError::into_inner).add_unlisted(key);
     known.into_iter().zip(group).map(|(known, it)| known.unwrap_or_else(|| add(it.key))).collect()

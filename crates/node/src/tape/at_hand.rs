@@ -16,9 +16,6 @@ use rustc_hash::FxHashMap;
 const MOST_BYTES: usize = 64 << 20;
 /// What a batch takes in memory beyond its bytes.
 const OVERHEAD_BYTES: usize = 256;
-const CACHE_LINE_BYTES: usize = 64;
-/// The processor fetches the rest of a long batch by itself.
-const LINES_AHEAD: usize = 8;
 const READS_PER_TURN: usize = 64;
 /// By the tape's time. A batch that has waited so long will hardly be placed, and the log still has it.
 const KEEP_FOR: Duration = Duration::from_secs(5);
@@ -74,10 +71,7 @@ impl AtHand {
     pub fn read_ahead(&self, places: &[(NodeId, Sequence)]) {
         let batches = Vec::from_iter(places.iter().filter_map(|place| self.batches.get(place)));
         batches.iter().for_each(|batch| batch.read_ahead());
-        for batch in batches {
-            let lines = batch.bytes().iter().step_by(CACHE_LINE_BYTES).take(LINES_AHEAD);
-            std::hint::black_box(lines.fold(0, |all, byte| all ^ byte));
-        }
+        batches.iter().for_each(|batch| batch.read_bytes_ahead());
     }
 
     pub fn handle_placed(&mut self, certified: &Certified) {

@@ -97,6 +97,10 @@ impl Rationer {
         self.shares.follow_roster(roster);
     }
 
+    pub fn read_ahead(&self, publisher: NodeId) {
+        self.flows.get(publisher.index()).inspect(|it| evencast_arith::read_ahead(*it));
+    }
+
     /// Call it for each well-signed timed batch.
     pub fn handle_batch(&mut self, arrived: Instant, publisher: NodeId, batch_bytes: usize) {
         self.flows.reserve_exact((publisher.index() + 1).saturating_sub(self.flows.len()));

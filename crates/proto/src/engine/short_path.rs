@@ -4,10 +4,10 @@
 //! the heads, so the driver can write to subscribers at once. The log, repair, finality and the estimator hear of the
 //! batches when the landing is dropped. It borrows the core, so none of them can meet a chain in between.
 
-use std::hint::black_box;
 use std::ops::Deref;
 use std::sync::{Arc, OnceLock};
 
+use evencast_arith::{read_ahead, read_shared_ahead};
 use evencast_types::{Arrival, NodeId, Now, PublicKey, Roster, Sequence};
 use smallvec::SmallVec;
 
@@ -69,6 +69,9 @@ impl Unchecked {
     /// Up to [`FULL_GROUP`](crate::FULL_GROUP) cost less together. No verdict depends on another.
     pub fn check_all<S: Suite>(group: &[impl Deref<Target = Self>]) {
         let (mut whole, mut signatures) = (Group::new(), Group::new());
+        let batches = || group.iter().filter_map(|it| it.batch());
+        batches().for_each(Batch::read_ahead);
+        batches().for_each(Batch::read_bytes_ahead);
         for it in group {
             let batch = match &it.form {
                 Form::Whole(batch) => Some(batch),
@@ -83,6 +86,19 @@ impl Unchecked {
         }
         for (it, holds) in whole.into_iter().zip(S::verify_each(&signatures)) {
             _ = it.holds.set(holds);
+        }
+    }
+
+    /// Begins to load what other threads have written to these, for a [`Landing`] that will take them.
+    pub fn read_all_ahead<'a>(all: impl Iterator<Item = &'a Arc<Self>> + Clone) {
+        all.clone().for_each(read_shared_ahead);
+        all.take_while(|it| it.holds().is_some()).filter_map(|it| it.batch()).for_each(Batch::read_ahead);
+    }
+
+    fn batch(&self) -> Option<&Batch> {
+        match &self.form {
+            Form::Whole(batch) => Some(batch),
+            Form::Locked { body, .. } => body.batch(),
         }
     }
 
@@ -114,6 +130,13 @@ impl Landed {
     pub fn push(&mut self, arrived: Now, checked: Checked, arrival: Arrival, offset_ns: i64) {
         self.notes.push((arrived, offset_ns));
         self.records.push(Record::Batch { batch: checked.batch, arrived: arrived.wall, arrival });
+    }
+
+    fn batches(&self) -> impl Iterator<Item = (&Batch, Arrival)> {
+        self.records.iter().map(|record| match record {
+            Record::Batch { batch, arrival, .. } => (batch, *arrival),
+            _ => unreachable!("only batches land"),
+        })
     }
 }
 
@@ -193,27 +216,20 @@ impl<S: Suite, L: Store> Core<S, L> {
             }
         }
         // The processor looks only a few hundred instructions ahead, so each loop is short.
-        for &it in &publishers {
-            black_box((
-                self.streams.head(it).end,
-                self.streams.is_barred(it),
-                self.streams.final_head(it).end,
-            ));
-        }
-        for &it in &publishers {
-            black_box(newest_key(&self.context.roster, it));
-        }
+        let members = || publishers.iter().filter_map(|&it| self.context.roster.member(it));
+        publishers.iter().for_each(|&it| self.streams.read_ahead(it));
+        members().for_each(|it| read_ahead(&it.keys[..]));
     }
 
     /// As [`Self::read_group_ahead`], for the parts that hear of a batch after its hand-over.
-    fn read_books_ahead(&self, records: &[Record]) {
-        let publisher = |it: &Record| {
-            if let Record::Batch { batch, .. } = it { Some(batch.header().publisher) } else { None }
-        };
-        let publishers = SmallVec::<[_; 64]>::from_iter(records.iter().filter_map(publisher));
+    fn read_books_ahead(&self, publishers: &[NodeId]) {
+        for &publisher in publishers {
+            self.context.rationer.read_ahead(publisher);
+            self.spares.allowances.read_ahead(publisher);
+        }
+        self.fairness.read_ahead(publishers);
         publishers.iter().for_each(|&it| self.streams.read_tail_ahead(it));
-        publishers.iter().for_each(|&it| self.fairness.read_ahead(it));
-        self.streams.store.read_ahead(&publishers);
+        self.streams.store.read_ahead(publishers);
     }
 
     /// It has the sessions that open from the first call on, so ask before the first datagram.
@@ -265,13 +281,15 @@ impl<S: Suite, L: Store> Core<S, L> {
     pub(super) fn book_landed(&mut self) {
         let Some(&(last, _)) = self.landed.notes.last() else { return };
         let mut landed = std::mem::take(&mut self.landed);
-        self.read_books_ahead(&landed.records);
-        for (record, (arrived, offset_ns)) in landed.records.drain(..).zip(landed.notes.drain(..)) {
-            let Record::Batch { batch, arrival, .. } = record else { unreachable!("only batches land") };
-            let checked = Checked { hash: batch.hash(), batch, timed: true, is_final: false };
-            self.note_batch(arrived, &checked, offset_ns);
-            self.streams.book(arrived, &mut self.context, checked, arrival);
+        self.read_books_ahead(&SmallVec::<[_; 128]>::from_iter(
+            landed.batches().map(|it| it.0.header().publisher),
+        ));
+        for ((batch, arrival), &(arrived, offset_ns)) in landed.batches().zip(&landed.notes) {
+            self.note_batch(arrived, batch, true, offset_ns);
+            self.streams.note_advance(arrived, &mut self.context, batch, true, arrival);
         }
+        landed.notes.clear();
+        self.streams.append_all(&mut landed.records);
         self.landed = landed;
         self.follow_changes(last.mono);
     }

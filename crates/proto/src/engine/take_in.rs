@@ -100,7 +100,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             return self.landed.push(arrived, checked, arrival, offset_ns);
         }
         self.book_landed();
-        self.note_batch(arrived, &checked, offset_ns);
+        self.note_batch(arrived, &checked.batch, checked.timed, offset_ns);
         let Header { publisher, previous, .. } = *checked.batch.header();
         // Peers may have retired what precedes it, which would make a gap of what the log has signed.
         if publisher == self.context.me && previous.end > self.streams.head(publisher).end {
@@ -111,10 +111,10 @@ impl<S: Suite, L: Store> Core<S, L> {
     }
 
     /// Tells the parts that watch the flow of a new batch.
-    pub(super) fn note_batch(&mut self, arrived: Now, checked: &Checked, offset_ns: i64) {
-        let Header { publisher, count, instant, .. } = *checked.batch.header();
-        let (now, batch_bytes) = (arrived.mono, checked.batch.bytes().len());
-        if checked.timed {
+    pub(super) fn note_batch(&mut self, arrived: Now, batch: &Batch, timed: bool, offset_ns: i64) {
+        let Header { publisher, count, instant, .. } = *batch.header();
+        let (now, batch_bytes) = (arrived.mono, batch.bytes().len());
+        if timed {
             self.context.rationer.handle_batch(now, publisher, batch_bytes);
             self.estimator.handle_arrival(now, publisher, count, offset_ns);
             self.fairness.handle_arrival(now, publisher, arrived.wall.nanos_after(instant), true);

@@ -104,7 +104,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             self.streams.settle::<S>(now, &mut self.context, &link);
         }
         self.streams.add_seams(&news.seams);
-        news.links.iter().for_each(|link| self.streams.read_tail_ahead(link.publisher));
+        self.streams.read_links_ahead(&news.links);
         for link in &news.links {
             if link.publisher == self.context.me {
                 self.settle_own(now, link);

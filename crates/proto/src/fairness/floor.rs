@@ -30,8 +30,8 @@ impl Floor {
         }
     }
 
-    pub fn first(&self) -> Option<i32> {
-        self.0.first().map(|span| span.least_us)
+    pub fn read_ahead(&self) {
+        evencast_arith::read_ahead(&self.0[..]);
     }
 
     pub fn least(&self) -> Option<i32> {

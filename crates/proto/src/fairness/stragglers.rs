@@ -101,7 +101,7 @@ struct Record {
 /// One publisher's.
 #[derive(Default)]
 pub(super) struct Stragglers {
-    pub last_copy: Instant,
+    last_copy: Instant,
     record: Option<Box<Record>>,
 }
 

@@ -20,10 +20,6 @@ impl<const N: usize, Peer: Copy + Eq> Window<N, Peer> {
         self.0.push((micros, second(now), from));
     }
 
-    pub fn first(&self) -> Option<i32> {
-        self.0.first().map(|it| it.0)
-    }
-
     /// A peer has one voice, however often it is asked.
     pub fn replace(&mut self, now: Instant, from: Peer, micros: i32) {
         self.0.retain(|(_, _, peer)| *peer != from);

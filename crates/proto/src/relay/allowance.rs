@@ -79,6 +79,10 @@ impl Allowances {
         true
     }
 
+    pub fn read_ahead(&self, publisher: NodeId) {
+        self.saved.get(publisher.index()).inspect(|it| evencast_arith::read_ahead(*it));
+    }
+
     /// A well-signed batch earns more than its shards cost a relay on average, spares and all.
     pub fn handle_batch(&mut self, now: Instant, publisher: NodeId, batch_bytes: usize) {
         let mut earned = 4 * batch_bytes.div_ceil(PIECE_BYTES) as u32 + 64;

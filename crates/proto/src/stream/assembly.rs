@@ -72,6 +72,11 @@ pub(crate) struct Locked {
 }
 
 impl Locked {
+    /// None until it has been unlocked.
+    pub fn batch(&self) -> Option<&Batch> {
+        self.whole.get()?.as_ref().map(|(batch, _)| batch)
+    }
+
     /// A thread that finds another at this work does it too, and so never waits for one that has stalled.
     pub fn unlock<S: Suite>(&self) -> Option<&(Batch, Option<u32>)> {
         let decode = || {

@@ -64,7 +64,11 @@ impl Embargo {
             self.unnamed.shrink_to(USUAL_ROOM.max(2 * self.unnamed.len()));
         }
         let Reverse(naming) = (self.next_naming() <= now).then(|| self.unnamed.pop())??;
-        self.named.insert(self.named.partition_point(|it| it.at <= naming.at), naming);
+        if self.named.back().is_none_or(|it| it.at <= naming.at) {
+            self.named.push_back(naming);
+        } else {
+            self.named.insert(self.named.partition_point(|it| it.at <= naming.at), naming);
+        }
         Some(naming)
     }
 

@@ -18,8 +18,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{ControlFlow, Range};
 use std::time::Duration;
 
+use evencast_arith::read_ahead;
 use evencast_types::{Arrival, Instant, NodeId, Roster, Rules, Sequence};
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use crate::admission::pace::{Allowance, Pace};
 use crate::context::Context;
@@ -171,6 +173,18 @@ impl<L: Store> Streams<L> {
         self.appended
     }
 
+    pub fn append_all(&mut self, records: &mut Vec<Record>) {
+        self.appended.0 += records.len() as u64;
+        self.store.append_all(records);
+    }
+
+    /// Begins to load the heads and the allowance of `publisher`.
+    #[inline]
+    pub fn read_ahead(&self, publisher: NodeId) {
+        self.streams.get(publisher.index()).inspect(|it| read_ahead(*it));
+        self.final_heads.get(publisher.index()).inspect(|it| read_ahead(*it));
+    }
+
     pub fn head(&self, publisher: NodeId) -> Place {
         self.streams[publisher.index()].head
     }
@@ -193,7 +207,12 @@ impl<L: Store> Streams<L> {
 
     /// Calls `on_named` for each publisher that has more to tell of.
     pub fn name_due(&mut self, now: Instant, mut on_named: impl FnMut(NodeId)) {
-        while let Some(Naming { at, publisher, end, .. }) = self.embargo.poll_naming(now) {
+        let mut due = SmallVec::<[_; 32]>::new();
+        while let Some(naming) = self.embargo.poll_naming(now) {
+            read_ahead(&self.streams[naming.publisher.index()]);
+            due.push(naming);
+        }
+        for Naming { at, publisher, end, .. } in due {
             let stream = &mut self.streams[publisher.index()];
             stream.named = stream.named.max(end.min(stream.head.end));
             stream.named_at = stream.named_at.max(at);

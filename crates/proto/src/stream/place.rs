@@ -9,7 +9,7 @@ use crate::admission::pace::Timing;
 use crate::context::Context;
 use crate::crypto::Suite;
 use crate::store::{Record, Store, Word};
-use crate::wire::batch::Header;
+use crate::wire::batch::{Batch, Header};
 use crate::wire::fork::Fork;
 
 /// A fetched batch whose instant is farther from now than this is history.
@@ -128,11 +128,12 @@ impl<L: Store> Streams<L> {
 
     pub fn hand_over(&mut self, now: Now, context: &mut Context, checked: Checked) {
         let arrival = self.move_head(now, &checked);
-        self.book(now, context, checked, arrival);
+        self.note_advance(now, context, &checked.batch, checked.timed, arrival);
+        self.append(Record::Batch { batch: checked.batch, arrived: now.wall, arrival });
     }
 
     /// Moves the head to a timed batch, if the batch follows it and nothing else is afoot in its chain. Call
-    /// [`Self::book`] before any other method that changes a chain.
+    /// [`Self::note_advance`] and append it before any other method that changes a chain.
     pub fn try_follow(&mut self, now: Now, context: &Context, checked: &Checked) -> Option<Arrival> {
         let header @ Header { publisher, .. } = checked.batch.header();
         let is_plain = self.takes_next(header, checked.hash)
@@ -156,9 +157,16 @@ impl<L: Store> Streams<L> {
         self.arrival(now, checked)
     }
 
-    /// All that follows from a move of the head: the tail, the embargo, the counters and the log.
-    pub fn book(&mut self, now: Now, context: &mut Context, checked: Checked, arrival: Arrival) {
-        let header = *checked.batch.header();
+    /// All that follows from a move of the head: the tail, the embargo and the counters, but not the log.
+    pub fn note_advance(
+        &mut self,
+        now: Now,
+        context: &mut Context,
+        batch: &Batch,
+        timed: bool,
+        arrival: Arrival,
+    ) {
+        let header = *batch.header();
         let (publisher, counters) = (header.publisher, &mut context.counters);
         *match arrival {
             Arrival::OnTime => &mut counters.orders_on_time,
@@ -166,12 +174,11 @@ impl<L: Store> Streams<L> {
             Arrival::Repaired => &mut counters.orders_repaired,
             Arrival::Replayed => &mut counters.orders_replayed,
         } += u64::from(header.count);
-        self.extend_tail(publisher, checked.place());
+        self.extend_tail(publisher, batch.place());
         self.rewound_from.remove(&publisher);
         self.embargo.add(now, &header, context.roster.rules().max_delay);
         let of_orders = (header.count > 0).then_some(arrival);
-        self.changes.push(Change::Advanced { publisher, timed: checked.timed, arrival: of_orders });
-        self.append(Record::Batch { batch: checked.batch, arrived: now.wall, arrival });
+        self.changes.push(Change::Advanced { publisher, timed, arrival: of_orders });
     }
 
     /// An old batch is replayed only if this node was away for it. Otherwise it was its publisher that was.

@@ -1,7 +1,9 @@
 //! Makes each chain agree with the tape. What follows a chain's final head is its *tail*, and only that can be withdrawn.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
+use evencast_arith::read_ahead;
 use evencast_types::{NodeId, Now, Sequence};
 
 use super::{Change, Checked, Streams};
@@ -39,8 +41,21 @@ impl<L: Store> Streams<L> {
         }
     }
 
+    /// Begins to load where the next place of `publisher`'s tail will go.
     pub fn read_tail_ahead(&self, publisher: NodeId) {
-        std::hint::black_box(self.tails.get(&publisher).and_then(|tail| Some(tail.back()?.end)));
+        if let Some(last) = self.tails.get(&publisher).and_then(VecDeque::back) {
+            read_ahead(last);
+        }
+    }
+
+    /// Begins to load what [`Self::settle`] will need for each of these, and what dropping them will.
+    pub fn read_links_ahead(&self, links: &[FinalPlace]) {
+        for link in links {
+            self.read_ahead(link.publisher);
+            link.batch.iter().for_each(Batch::read_ahead);
+        }
+        let tails = links.iter().filter_map(|it| self.tails.get(&it.publisher));
+        tails.flat_map(|tail| tail.iter().take(2)).for_each(read_ahead);
     }
 
     /// True if `place` was in the tail.
