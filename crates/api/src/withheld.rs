@@ -99,18 +99,28 @@ impl Withheld {
 
     /// Whether a record of the log's tail may be shown now. If not, [`catch_up`](Self::catch_up) gives it later.
     pub fn admit(&mut self, record: &Record, feed: &Feed) -> bool {
-        match record {
-            Record::Batch { batch, arrived, .. } => match self.held.get_mut(&batch.header().publisher) {
-                None => self.admit_batch(batch, *arrived, feed),
-                Some(Some(Wait::Opening { place, .. })) => {
-                    *place = None;
-                    false
-                }
-                Some(_) => false,
-            },
-            _ => record.closes().is_none_or(|(publisher, end)| {
-                !self.held.contains_key(&publisher) || end.0 <= feed.position(publisher)
-            }),
+        let publisher = match (record, record.closes()) {
+            (Record::Batch { batch, arrived, .. }, _)
+                if !self.held.contains_key(&batch.header().publisher) =>
+            {
+                return self.admit_batch(batch, *arrived, feed);
+            }
+            (Record::Batch { batch, .. }, _) => batch.header().publisher,
+            (_, Some((publisher, end)))
+                if self.held.contains_key(&publisher) && end.0 > feed.position(publisher) =>
+            {
+                publisher
+            }
+            _ => return true,
+        };
+        self.note_more_held(publisher);
+        false
+    }
+
+    /// The publisher must then catch up from the log, and not from its opening alone.
+    fn note_more_held(&mut self, publisher: NodeId) {
+        if let Some(Some(Wait::Opening { place, .. })) = self.held.get_mut(&publisher) {
+            *place = None;
         }
     }
 
@@ -224,6 +234,8 @@ impl Withheld {
             };
             // The publisher's first batch has waited already, so it does not matter when this one came.
             if !self.admit_batch(&batch, batch.header().instant, feed) {
+                // The tail may be past later ones already.
+                self.note_more_held(publisher);
                 break;
             }
             next = batch.header().end();

@@ -68,3 +68,21 @@ async fn a_node_whose_tape_stops_shows_the_opening_and_the_orders_behind_it() {
     rig.set_tape_running(false);
     assert_eq!(next_order(&mut subscriber).await.sequence, 1 << 20);
 }
+
+/// 200.2.
+#[tokio::test]
+async fn an_order_behind_two_openings_that_become_final_in_turn_is_shown() {
+    let (rig, mut chain, mut subscriber) = venue().await;
+    let openings = [1 << 20, 1 << 21].map(|first| chain.open(first, [], b""));
+    for batch in
+        openings.iter().cloned().chain([chain.next([2], b"held"), Chain::new(2).next([3], b"honest")])
+    {
+        rig.append(handed_over(batch));
+    }
+    assert_eq!(next_order(&mut subscriber).await.publisher, NodeId(2));
+    for opening in &openings {
+        rig.tape(opening);
+        next_where(&mut subscriber, |it| matches!(it, Event::Restart { .. }).then_some(())).await;
+    }
+    assert_eq!(next_order(&mut subscriber).await.sequence, 1 << 21);
+}
