@@ -11,6 +11,7 @@ use evencast_distance::Readiness;
 use evencast_measure::Variant;
 use evencast_netmodel::{Behaviour, Change};
 use evencast_sim::{Config, Simulation, StandIn};
+use evencast_types::{NodeId, PrefixNote};
 use evencast_world::{Action, Event, RunOptions, Venue, Vouch};
 use serde_json::json;
 
@@ -39,6 +40,11 @@ struct Options {
     /// With `--second-subnet`, its old and new routers and their anchors are flooded from the move on.
     #[arg(long)]
     flood: bool,
+    /// With `--second-subnet`, the roster lists no anchor for that router.
+    #[arg(long)]
+    no_anchor: bool,
+    #[arg(long, default_value_t = 1)]
+    threads: usize,
     /// A credit is false if it is too high by more than this many microseconds.
     #[arg(long, default_value_t = 1000)]
     over: i64,
@@ -66,7 +72,7 @@ fn replace_queues_by_loads(venue: &mut Venue, least_ns: u32) {
 }
 
 /// Its members count as colluders.
-fn move_a_second_subnet(venue: &mut Venue, floods: bool) -> Vec<usize> {
+fn move_a_second_subnet(venue: &mut Venue, options: &Options) -> Vec<usize> {
     let (network, hosts) = (&venue.network, venue.network.hosts());
     let is_second = |nth: &usize| {
         let first = hosts.iter().find(|first| first.router == hosts[*nth].router);
@@ -82,10 +88,16 @@ fn move_a_second_subnet(venue: &mut Venue, floods: bool) -> Vec<usize> {
         Change::MoveSubnet { subnet, router },
     ];
     let flooded = [hosts[nth].router, router].into_iter().flat_map(|it| network.ancestry(it).take(2));
-    changes.extend(flooded.filter(|_| floods).map(|router| Change::Behaviour {
+    changes.extend(flooded.filter(|_| options.flood).map(|router| Change::Behaviour {
         router,
         behaviour: Behaviour { drained: true, ..network.router(router).behaviour },
     }));
+    let roster = venue.roster();
+    let tenants = (0..hosts.len()).filter(|&it| options.no_anchor && hosts[it].router == hosts[nth].router);
+    let sites = tenants.filter_map(|it| roster.site(NodeId(it as u16)));
+    let unanchored =
+        |site: &PrefixNote| PrefixNote { anchors: Vec::new(), inlets: Vec::new(), ..site.clone() };
+    venue.misstated.extend(sites.map(unanchored));
     venue
         .events
         .extend(changes.into_iter().map(|it| Event { at_ns: 1000 * MS, action: Action::Network(it) }));
@@ -100,10 +112,9 @@ fn probes_at_busiest_routers(simulation: &Simulation<StandIn>) -> i64 {
 
 fn main() -> anyhow::Result<()> {
     let options = Options::parse();
-    let run = RunOptions { vouch: Vouch::All, pin_subnets: true, ..options.run };
+    let run = RunOptions { vouch: Vouch::All, pin_subnets: true, ..options.run.clone() };
     let (mut venue, coalition) = cast(&run, Variant::Attacked)?;
-    let movers =
-        if options.second_subnet { move_a_second_subnet(&mut venue, options.flood) } else { Vec::new() };
+    let movers = if options.second_subnet { move_a_second_subnet(&mut venue, &options) } else { Vec::new() };
     if options.stay {
         venue.events.retain(|it| !matches!(it.action, Action::Network(Change::MoveSubnet { .. })));
     }
@@ -117,7 +128,11 @@ fn main() -> anyhow::Result<()> {
     if options.load {
         replace_queues_by_loads(&mut venue, 1100 * MS as u32 * u32::from(options.silent));
     }
-    let (config, duration_ns) = (Config::new(&venue), venue.duration_ns);
+    let (config, duration_ns) =
+        (Config { threads: options.threads, ..Config::new(&venue) }, venue.duration_ns);
+    let changes_ns: Vec<_> = venue.events.iter().map(|it| it.at_ns).collect();
+    // Each pair's quickest route is worked out again only after the network has changed.
+    let mut routes_ns = Vec::new();
     let mut simulation = Simulation::<StandIn>::new(venue, coalition, config);
     let mut all_fair_s = None;
     simulation.warm_up_within(options.warm_up.min(20)..=options.warm_up, |second, ready| {
@@ -132,7 +147,15 @@ fn main() -> anyhow::Result<()> {
         if elapsed_ns % LOOK_NS != 0 || elapsed_ns > duration_ns {
             return;
         }
-        let lies = |id: evencast_types::NodeId| simulation.colludes(id) || movers.contains(&id.index());
+        if routes_ns.is_empty() || changes_ns.iter().any(|&at| at <= elapsed_ns && elapsed_ns <= at + LOOK_NS)
+        {
+            let route = |from: NodeId, to: NodeId| {
+                simulation.network().quickest_last_router_ns(from.into(), to.into())
+            };
+            let from = |from| Vec::from_iter(simulation.nodes().map(|to| route(from, to)));
+            routes_ns = simulation.nodes().map(from).collect();
+        }
+        let lies = |id: NodeId| simulation.colludes(id) || movers.contains(&id.index());
         let (mut false_credits, mut worst, late_before) = (0, None, late);
         for from in simulation.nodes().filter(|&it| !lies(it)) {
             let Some(core) = simulation.core(from).filter(|it| it.health().refusal.is_none()) else {
@@ -141,7 +164,7 @@ fn main() -> anyhow::Result<()> {
             let is_fair = core.health().fairness == Readiness::Fair;
             (senders, fair_senders) = (senders + 1, fair_senders + u64::from(is_fair));
             for to in simulation.nodes().filter(|&it| it != from) {
-                let due_ns = simulation.network().quickest_last_router_ns(from.into(), to.into());
+                let due_ns = routes_ns[from.index()][to.index()];
                 let credit = core.estimator().one_way(to).unwrap_or_default();
                 let (excess_us, side) =
                     ((credit.as_nanos() as i64 - due_ns as i64) / 1000, usize::from(lies(to)));
@@ -178,7 +201,7 @@ fn main() -> anyhow::Result<()> {
         "under_fair_pct": share(paid_under_fair, paid), "fair_pct": share(fair_senders, senders),
         "honest_late_pct": share(late[0], pairs[0]), "honest_latest_ms": latest_us[0] as f64 / 1e3,
         "liars_late_pct": share(late[1], pairs[1]), "liars_latest_ms": latest_us[1] as f64 / 1e3,
-        "router_max": simulation.probe_rates().router_max, "router_mean": router_mean, "all_fair_s": all_fair_s,
+        "most_probes": simulation.most_probes(), "router_mean": router_mean, "all_fair_s": all_fair_s,
     });
     println!("{figures}");
     Ok(())
