@@ -348,7 +348,7 @@ impl Listed {
             let router = site.last_router.filter(|_| facts.has_gateway);
             let shared = router.map(|router| *by_router.entry(router).or_insert(own));
             // With no anchor, a place for each subnet would cost every sender a trace for each. Audits compare those.
-            let shared = shared.filter(|_| facts.anchors.is_empty() && !(super::watch::exp("PLACE") && !self.pace.is_tiny()));
+            let shared = shared.filter(|_| facts.anchors.is_empty());
             let key =
                 shared.filter(|key| groups.get(key).is_some_and(|it| it.0.are_like(&facts))).unwrap_or(own);
             let slow_hop = facts.slow_hop;

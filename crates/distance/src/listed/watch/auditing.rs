@@ -77,8 +77,6 @@ struct Open {
     probes: u32,
     /// This node has grounds of its own for it.
     is_keen: bool,
-    /// It compares the gateway of the member's subnet with the one that is watched.
-    is_of_gateway: bool,
     /// A control has expired about as far away as the gateway is.
     has_sound_control: bool,
     /// It has a lead at a higher hop, and waits only for that hop's errors. This is when it next may ask for one.

@@ -37,7 +37,6 @@ impl Listed {
             }
             let ((nth, index), ward) = self.find_ward(member)?;
             let is_keen = self.is_keen_on(&self.watch.duties[nth].sites[index].wards[ward]);
-            let is_of_gateway = level == Level::Before && self.watch.duties[nth].sites[index].wards[ward].is_gateways_turn;
             let desk = self.desk(level, at);
             desk.serial = desk.serial.wrapping_add(1);
             desk.open.push(Open {
@@ -48,7 +47,6 @@ impl Listed {
                 before: desk.lane.silences,
                 probes: 0,
                 is_keen,
-                is_of_gateway,
                 has_sound_control: false,
                 aside: None,
             });
@@ -123,8 +121,7 @@ impl Listed {
         if open.aside.is_some() && !open.audit.is_for_member(query) {
             open.aside = Some(now + ERRORS.1 * sharers as u32);
         }
-        let is_urgent = desk.lane.is_flooded(now) || (crate::listed::watch::exp("HASTE") && open.is_of_gateway && !crew.is_tiny);
-        match level == Level::Before && open.is_keen() && is_urgent {
+        match level == Level::Before && open.is_keen() && desk.lane.is_flooded(now) {
             true => desk.lane.take_in_haste(now, crew, jitter),
             false => desk.lane.take(now, crew, jitter),
         }
