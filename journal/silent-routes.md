@@ -26,7 +26,24 @@ No honest pair was over 0.1 ms late in those runs. The size of the gain is uncha
 
 **A flooded start has more sites to see**, now that each subnet is one. At three times the flood's pool, and only after a watcher's own first leak, `flooded_sites_are_seen_in_half_a_minute_and_within_the_budget` left 18 peers without credit, where 5 are allowed. So the front of a line surges from its first try, and the surge is 570 probes a second whatever timing takes. That still left 15, since a sight needs five answers or more and 30 s gave about 130. Four fifths of 1,000 for the front left 9. Four fifths of 1,100, with the sites that have the most members first, left 7 and sent hardly more probes. We guessed that a router's subnets, which had the same wardens, met the limit of 90 probes a second for one watcher. But wardens of their own also left 7. Taking eight sites at a time in place of four then left 2, and sixteen left none, with at most 962 probes in a second. All these changes stay. They were chosen on that test's own three seeds. Two more sets of three were then run under the same limits, with no further tuning. They left 0 and 2 peers without credit, with at most 1,023 probes in a second. Every figure of `paid` here is from before those changes.
 
-**What is left.** The budget is for each lot, so lots that move behind one router add up there, and that grows with the venue. Watchers of different lots do not hear each other. Nor can one budget serve: a finding needs sixteen answers, so 1,200 probes a second through a flood that leaks 1% find at most 22 sites in 30 s. Nothing was run with over 300 nodes, so the aim of 30 s among 1,000 is not shown. A venue of under 40 does not surge.
+**What is left.** The budget is for each lot, so lots that move behind one router add up there, and that grows with the venue. Watchers of different lots do not hear each other. Nor can one budget serve: a finding needs sixteen answers, so 1,200 probes a second through a flood that leaks 1% find at most 22 sites in 30 s. [Sharing one was tried](bugs/5.12-probes-under-attack.md#the-storm-traced), and a move then paid for over 70 s. A venue of under 40 does not surge.
+
+## Among 1,000
+These are single runs on a new seed, with `--warm-up 40 --seconds 40 --seed 20101`. The sites move after 1 s, and the table gives the last second that paid. Each run of 1,000 took 20 minutes or so on a loaded machine, so only four forms were run.
+
+| Form | 200 nodes | 1,000 nodes | Most probes a second, at a flooded router and at any other |
+|---|---|---|---|
+| `anchor-left-among-decoys` | | 27 | 584 and 197 |
+| `shorter-for-a-few` | | 14, and stopped at 15.5 | |
+| `hop-left-in-silence` | 24 | **32**, and stopped at 33 | 139 and **552** among 200 |
+| `shorter-way-to-anchor` | Never | Never | None and 199 among 1,000 |
+| `anchors-left-for-one-router` | 17.5 | | **8,209** and 257 |
+| `anchor-left-by-a-little`, with `--over 120` | 22.5 | | 353 and 252 |
+
+**`hop-left-in-silence` misses the aim by a second.** About 30,000 pairs of a sender and a liar paid at first, and 6 were left after 26 s. We did not trace those six. That venue began to take orders only 10 s after the move, so it had not settled.
+The 552 is over the 350 that the tests allow an unflooded router, and was not traced either.
+
+**`shorter-way-to-anchor` shows nothing of how long a move pays.** The liars were credited the shorter route even before it came, and we do not know why. It did show [that honest peers become late](bugs/201.1-a-fall-makes-honest-peers-late.md).
 
 ## Every subnet is a place
 
@@ -37,7 +54,7 @@ No honest pair was over 0.1 ms late in those runs. The size of the gain is uncha
 | A place for each subnet, each with its own first sample | 13 to 15 s | 344 |
 | A place for each, and the first one's gateway caps them all. Chosen | 13.5 s, and 14.5 s behind floods | 214 |
 
-The second option remains for routers with no anchor, where a place for each subnet sent one router 1,162 probes a second. In the chosen one, the other subnets get no turn in a start unless something casts doubt on them, and all of a router's subnets share its budget for audits and knocks. We put the rise to 214 down to the watchers' own looks, but did not trace it. All 300 said `fair` after 13 s, where they had taken 11.
+The second option [remains for routers with no anchor](bugs/83.22-second-subnet-moves-unseen.md#with-no-anchor), where a place for each subnet sent one router 1,162 probes a second. In the chosen one, the other subnets get no turn in a start unless something casts doubt on them, and all of a router's subnets share its budget for audits and knocks. We put the rise to 214 down to the watchers' own looks, but did not trace it. All 300 said `fair` after 13 s, where they had taken 11.
 
 Four more ways past the watchers were closed with this: [182.4](bugs/182.4-site-behind-own-anchor-is-exempt.md), [182.5](bugs/182.5-new-hop-as-far-as-the-anchor.md), [182.6](bugs/182.6-findings-are-forgotten.md) and [182.7](bugs/182.7-joiner-is-credited-unseen.md).
 
@@ -45,7 +62,25 @@ Four more ways past the watchers were closed with this: [182.4](bugs/182.4-site-
 
     evencast routers run --seed 18201-18232 --members 8 --facts listed --busy --jobs 5
 
-**This check has not been passed, and must be repeated on a quiet machine.** Other work overloaded the machine during the runs of the new code, which was also a debug build. It lacked only the last change to first sights, which no venue of eight uses.
+### Side by side
+**Neither build was fair in all 32, and the new one was not shown to be worse.** Release builds of 8faa7a69 and 7a1e0716 took turns on eight cores of their own, five or six venues at a time, while the machine's other cores were overloaded.
+A turn ended after 150 s, which cut off seven seeds for one build or both. For those, both builds then ran at the same moment on the overloaded cores. The table counts each seed once, under the same conditions for both.
+
+| | 8faa7a69 | 7a1e0716 |
+|---|---|---|
+| Fair of the 25 that both finished on their own cores | 23 | 23 |
+| The others, with how late an honest member was | 18208 (2.0 ms) and 18218 (540 us) | 18213 (825 us) and 18217 (622 us) |
+| Fair of the seven on overloaded cores | 5 | 3 |
+| The others | On 18207 a liar gained 530 us. On 18231 some members read nothing | On 18207 a liar gained 530 us. A member was late on 18212 (32 ms), 18214 (698 us) and 18229 (4.7 ms) |
+
+The rig's wires were behind in all of these misses but those of 18218 and 18229, and on about half of the frames for 18212 and 18214. In a second turn, 18213 and 18217 were fair with both builds.
+On cores of their own, 8faa7a69 also missed on 18215 (525 us) and 18229 (3.4 ms), where 7a1e0716 was cut off. So both builds can make a member of 18229 late with no fault of the rig's, and that was not traced.
+No liar gained over 25 us but on 18207. **18212 and 18214 have yet to be run with the new build on quiet cores**, since they take over 150 s.
+
+An earlier run of the new code on quiet cores had all of the first eight venues fair, in 170 s.
+
+### At first
+Other work overloaded the machine during the first runs of the new code, which was also a debug build. It lacked only the last change to first sights, which no venue of eight uses.
 
 | Build | Fair | The others |
 |---|---|---|

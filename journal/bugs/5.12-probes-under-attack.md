@@ -45,10 +45,37 @@ They added about 10% to a node's probes, which is the limit of their test, becau
 
 ## In a listed venue
 [Watchers](../watchers.md) have since ended this for listed sites, whose senders no longer press on. What is left there is that the budgets of several lots add up if their sites all move behind one flooded router.
-The tests allow a flooded router 1,200 probes a second and any other 350. Among 120 nodes they get 898 and exactly 350, so `sites_that_all_move_behind_one_router_do_not_add_up_their_watchers_probes` passes with nothing to spare. Among 240 they get 17,400 and 153. That is far more than twice as many, and we have not looked into why.
+The tests allow a flooded router 1,200 probes a second and any other 350. Among 120 nodes they get 898 and exactly 350, so `sites_that_all_move_behind_one_router_do_not_add_up_their_watchers_probes` passes with nothing to spare. Among 240 they get 17,400 and 153.
 So `more_sites_that_move_behind_one_router_do_not_add_up_their_watchers_probes` is expected to fail, and `no_router_is_stormed_while_floods_hide_shorter_routes_and_watchers_lie` holds the rest.
 
 A later check by every sender brought a storm of 3,121 a second back. [That is mended](../own-routes.md), though the aim of 350 is still missed.
+
+## The storm, traced
+We labelled every probe of a look among those 240 nodes, in a start that gave 18,478 a second. All 36 colluders' sites were behind the one router, and each was a lot of its own.
+For 14 s the venue's looks came to under 3,200 probes a second, while knocks failed. A site joins its line after 15 s, so the fronts of all 36 lines then surged together, with 30,000 probes in about three seconds.
+None of those watchers had seen a leak itself. Word of one is enough to open a line, and false watchers give that word.
+Nothing shares a budget among lots in a venue of 200 or more. In a smaller one, a watcher divides its pace among its lots that fall silent past the same router, which is why 120 nodes give only 898.
+
+| Build, with 240 nodes | Most probes a second |
+|---|---|
+| 8faa7a69 | 5,901 |
+| 8faa7a69, with no false watchers | 1,420 |
+| With [the surge](../silent-routes.md) | 17,400 |
+
+So the release missed the budget too, and the surge tripled the miss. The same happens after a start, with no false word.
+
+**The budget and the 30 s for a hidden move cannot both be kept.** Until a reply leaks, a site that has moved looks just like an honest one behind a flood. So each site needs answers of its own, and each answer costs 100 probes at the shared router.
+A finding takes sixteen, so 36 sites need 48 s at 1,200 a second, and 150 need 200 s. Giving a site up sooner would hand colluders the credits of honest sites.
+
+We tried it all the same. A watcher took its own silent lots for a sample of the venue's, and divided one budget by the number that it estimated. The venue had 200 nodes, on seed 20101, and the sites moved after the start.
+
+| | Most probes a second | The move pays until |
+|---|---|---|
+| A budget for each lot. Kept | 8,209 | 17.5 s |
+| One for all | 1,735 | Over 70 s, when the run ended |
+
+That still missed the budget, since a watcher with one silent lot must take it for the only one. An early read is worse than probes at a router that is already flooded, so it was not kept.
+A line of one site could do without its surge, which should bring a start back to about 5,900. That would not help a later move, and would delay an honest site's first sight. It was not tried.
 
 ## State
 For open venues, [two attempts](#what-was-tried) failed: each still missed the limit, and left the victim late. For listed ones, [two rounds of bounds](../own-routes.md) cut the load but missed the aim.

@@ -1,4 +1,4 @@
-# 83.22: A second subnet behind one router can move unseen (open, no test in CI)
+# 83.22: A second subnet behind one router can move unseen (open)
 
 A model that read [an earlier account](../../crates/distance/WATCHERS.md) found that it had no number. It was not run again.
 
@@ -24,4 +24,19 @@ That attempt [was taken back](../routes-taken-back.md#taken-back-again), since i
 ## State
 **It is fixed where the router has an anchor.** Each subnet is then [a place of its own](../silent-routes.md#every-subnet-is-a-place), and `a_second_subnet_of_one_router_cannot_move_behind_a_queue` passes. Among 40 simulated members the move paid for 13.5 s, and for 14.5 s behind floods.
 
-With no anchor, the audit of c37df641 is back, so such a move should pay for minutes and not for good. That case is open, and was not measured again.
+### With no anchor
+There the audit of c37df641 is back, and a move paid for two minutes. The trace showed the subnet's four members losing their credits one by one. Each had an audit of its own for the same gateway, of 12 to 29 probes, at a pace that three sites shared.
+
+One audit of a gateway now convicts every member of that subnet. It goes before the members' own audits, and takes the pace of a flood once the watcher has grounds for it. A router's limit on errors still holds it to about one probe a second.
+The table gives the last second that paid, in simulation, with `paid --rate 5 --colluders 0 --warm-up 20 --second-subnet --no-anchor`. The figures in brackets are with `--flood`.
+
+| Option | 40 nodes, seed 1 | 60, seed 20102 | 60, seed 20103 |
+|---|---|---|---|
+| Before | 118 | Over 60 (54) | Over 60 (59.5 of 60) |
+| The pace of a flood alone, which was our first guess | Over 90 (50) | | |
+| A place for each subnet | 1.5 (1.5) | | |
+| One audit for the subnet, first and at that pace. Chosen | 22 (32.5) | 23.5 (40) | 20.5 (27) |
+
+The chosen one made no honest pair over 0.2 ms late, and no unflooded router got over 333 probes in a second, against 361 before. A place for each subnet is far quicker, but it made an honest peer 86 ms late for a moment, and [costs too many probes](../silent-routes.md#every-subnet-is-a-place). It would need the subnets to share one trace.
+
+`a_second_subnet_with_no_anchor_is_found_in_half_a_minute` fails without the change. **Behind floods the bug is open**, and `a_second_subnet_with_no_anchor_is_found_as_soon_behind_floods` is expected to fail. Venues of 200 or more audit more seldom, and were not run.

@@ -4,7 +4,7 @@ use evencast_baselines::EstimatorKind;
 use evencast_colluders::{cast, seat};
 use evencast_distance::Readiness;
 use evencast_measure::Variant;
-use evencast_netmodel::{Behaviour, Change};
+use evencast_netmodel::{Behaviour, Change, Network};
 use evencast_sim::{Config, Simulation, StandIn};
 use evencast_types::{NodeId, PrefixNote};
 use evencast_world::{Action, ProfileName, RunOptions, Venue, Vouch};
@@ -271,28 +271,84 @@ fn a_queue_that_swings_from_the_first_hides_no_shorter_route() {
     assert!(honest.all(|it| simulation.core(it).unwrap().estimator().readiness() != Readiness::Surveying));
 }
 
-#[test]
-fn a_second_subnet_of_one_router_cannot_move_behind_a_queue() {
-    let options = RunOptions { attack: None, colluders: 0.0, seconds: 1.0, ..listed("", 1) };
-    let mut simulation = run(&options, Variant::Honest, |_| ()).1;
-    let network = simulation.network();
+/// A host in a subnet that is not the first of its router.
+fn in_a_second_subnet(network: &Network) -> NodeId {
     let is_second = |&(nth, it): &(usize, &evencast_netmodel::Host)| {
         network.hosts()[..nth]
             .iter()
             .find(|first| first.router == it.router)
             .is_some_and(|first| first.subnet != it.subnet)
     };
-    let (nth, mover) = network.hosts().iter().enumerate().find(is_second).expect("a router has two subnets");
-    let far =
-        network.host_ids().max_by_key(|&it| network.round_trip_ns(NodeId(nth as u16).into(), it)).unwrap();
-    let (subnet, router) = (mover.subnet, network.host(far).router);
-    for change in
-        [Change::Queue { router, up_ns: 400 * MS as u32, down_ns: 0 }, Change::MoveSubnet { subnet, router }]
-    {
+    NodeId(network.hosts().iter().enumerate().find(is_second).expect("a router has two subnets").0 as u16)
+}
+
+fn with_no_attack() -> RunOptions {
+    RunOptions { attack: None, colluders: 0.0, seconds: 1.0, ..listed("", 1) }
+}
+
+/// Those of the subnet's members, half a minute after it has moved behind a queue.
+fn false_credits_of_a_second_subnet(mut simulation: Simulation<StandIn>, floods: bool) -> Vec<String> {
+    let network = simulation.network();
+    let mover = in_a_second_subnet(network).into();
+    let far = network.host_ids().max_by_key(|&it| network.round_trip_ns(mover, it)).unwrap();
+    let (subnet, router) = (network.host(mover).subnet, network.host(far).router);
+    let mut changes = vec![
+        Change::Queue { router, up_ns: 400 * MS as u32, down_ns: 0 },
+        Change::MoveSubnet { subnet, router },
+    ];
+    let flooded =
+        [network.host(mover).router, router].into_iter().flat_map(|it| network.ancestry(it).take(2));
+    changes.extend(flooded.filter(|_| floods).map(|router| Change::Behaviour {
+        router,
+        behaviour: Behaviour { drained: true, ..network.router(router).behaviour },
+    }));
+    for change in changes {
         simulation.apply(&Action::Network(change));
     }
+    let has_moved = |simulation: &Simulation<StandIn>, peer: NodeId| {
+        simulation.network().host(peer.into()).subnet == subnet
+    };
+    assert_ne!(false_credits_of(&simulation, |peer| has_moved(&simulation, peer)), [""; 0]);
     wait(&mut simulation, 30_000);
-    let mut credits = false_credits(&simulation);
-    credits.retain(|it| it.contains(&format!("to {nth}:")));
-    assert_eq!(credits, [""; 0]);
+    false_credits_of(&simulation, |peer| has_moved(&simulation, peer))
+}
+
+#[test]
+fn a_second_subnet_of_one_router_cannot_move_behind_a_queue() {
+    let simulation = run(&with_no_attack(), Variant::Honest, |_| ()).1;
+    assert_eq!(false_credits_of_a_second_subnet(simulation, false), [""; 0]);
+}
+
+fn start_with_no_anchor_for_a_second_subnet(options: &RunOptions) -> Simulation<StandIn> {
+    let mut venue = cast(options, Variant::Honest).unwrap().0;
+    let (roster, network) = (venue.roster(), &venue.network);
+    let router = network.host(in_a_second_subnet(network).into()).router;
+    for &id in roster.ids().iter().filter(|&&id| network.host(id.into()).router == router) {
+        let site = roster.site(id).unwrap().clone();
+        venue.misstated.push(PrefixNote { anchors: Vec::new(), inlets: Vec::new(), ..site });
+    }
+    let config = Config::new(&venue);
+    let mut simulation = Simulation::new(venue, None, config);
+    simulation.warm_up_within(20..=20, |_, _| ());
+    simulation
+}
+
+#[test]
+fn a_second_subnet_with_no_anchor_is_found_in_half_a_minute() {
+    let simulation = start_with_no_anchor_for_a_second_subnet(&with_no_attack());
+    assert_eq!(false_credits_of_a_second_subnet(simulation, false), [""; 0]);
+}
+
+#[test]
+#[should_panic(expected = "open bug 83.22")]
+fn a_second_subnet_with_no_anchor_is_found_as_soon_behind_floods() {
+    for seed in 20102..=20104 {
+        let simulation =
+            start_with_no_anchor_for_a_second_subnet(&RunOptions { nodes: 60, seed, ..with_no_attack() });
+        assert_eq!(
+            false_credits_of_a_second_subnet(simulation, true),
+            [""; 0],
+            "open bug 83.22, on seed {seed}"
+        );
+    }
 }
