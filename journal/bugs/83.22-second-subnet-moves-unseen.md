@@ -25,18 +25,21 @@ That attempt [was taken back](../routes-taken-back.md#taken-back-again), since i
 **It is fixed where the router has an anchor.** Each subnet is then [a place of its own](../silent-routes.md#every-subnet-is-a-place), and `a_second_subnet_of_one_router_cannot_move_behind_a_queue` passes. Among 40 simulated members the move paid for 13.5 s, and for 14.5 s behind floods.
 
 ### With no anchor
-There the audit of c37df641 is back, and a move paid for two minutes. The trace showed the subnet's four members losing their credits one by one. Each had an audit of its own for the same gateway, of 12 to 29 probes, at a pace that three sites shared.
+There the audit of c37df641 is back, and a move pays for two minutes. The trace showed the subnet's four members losing their credits one by one. Each has an audit of its own for the same gateway, of 12 to 29 probes, at a pace that its hop's sites share.
 
-One audit of a gateway now convicts every member of that subnet. It goes before the members' own audits, and takes the pace of a flood once the watcher has grounds for it. A router's limit on errors still holds it to about one probe a second.
+In the commit "Convict a whole subnet by one audit of its gateway", one audit of a gateway convicted every member of that subnet. It went before the members' own audits, and took the pace of a flood once the watcher had grounds for it.
 The table gives the last second that paid, in simulation, with `paid --rate 5 --colluders 0 --warm-up 20 --second-subnet --no-anchor`. The figures in brackets are with `--flood`.
 
 | Option | 40 nodes, seed 1 | 60, seed 20102 | 60, seed 20103 |
 |---|---|---|---|
-| Before | 118 | Over 60 (54) | Over 60 (59.5 of 60) |
+| As it is | 118 | Over 60 (54) | Over 60 (59.5 of 60) |
 | The pace of a flood alone, which was our first guess | Over 90 (50) | | |
 | A place for each subnet | 1.5 (1.5) | | |
-| One audit for the subnet, first and at that pace. Chosen | 22 (32.5) | 23.5 (40) | 20.5 (27) |
+| One audit for the subnet, first and at that pace | 22 (32.5) | 23.5 (40) | 20.5 (27) |
 
-The chosen one made no honest pair over 0.2 ms late, and no unflooded router got over 333 probes in a second, against 361 before. A place for each subnet is far quicker, but it made an honest peer 86 ms late for a moment, and [costs too many probes](../silent-routes.md#every-subnet-is-a-place). It would need the subnets to share one trace.
+The last one made no honest pair over 0.2 ms late, and no unflooded router got over 333 probes in a second, against 361 before. A place for each subnet is far quicker, but it made an honest peer 86 ms late for a moment, and [costs too many probes](../silent-routes.md#every-subnet-is-a-place). It would need the subnets to share one trace.
 
-`a_second_subnet_with_no_anchor_is_found_in_half_a_minute` fails without the change. **Behind floods the bug is open**, and `a_second_subnet_with_no_anchor_is_found_as_soon_behind_floods` is expected to fail. Venues of 200 or more audit more seldom, and were not run.
+**That commit was taken back**, because `false_watchers_hide_no_shorter_route_on_a_routed_network` failed with it, by a gain of 3.8 ms. That test plays a seed on which the open bug 182.2 happens not to show, so a change in timing may only have tipped it. There was no time to find out.
+Both tests of every form passed with it. It was not run on real routers, nor in a venue of 200 or more, which audits more seldom. The next step is to compare seeds 71100 to 71108 of that test with and without it.
+
+`a_second_subnet_with_no_anchor_is_found_in_half_a_minute` and `a_second_subnet_with_no_anchor_is_found_as_soon_behind_floods` are expected to fail. The first passed with that commit.

@@ -334,9 +334,10 @@ fn start_with_no_anchor_for_a_second_subnet(options: &RunOptions) -> Simulation<
 }
 
 #[test]
+#[should_panic(expected = "open bug 83.22")]
 fn a_second_subnet_with_no_anchor_is_found_in_half_a_minute() {
     let simulation = start_with_no_anchor_for_a_second_subnet(&with_no_attack());
-    assert_eq!(false_credits_of_a_second_subnet(simulation, false), [""; 0]);
+    assert_eq!(false_credits_of_a_second_subnet(simulation, false), [""; 0], "open bug 83.22");
 }
 
 #[test]

@@ -77,8 +77,6 @@ struct Open {
     probes: u32,
     /// This node has grounds of its own for it.
     is_keen: bool,
-    /// It compares the gateway of the member's subnet with the one that is watched.
-    is_of_gateway: bool,
     /// A control has expired about as far away as the gateway is.
     has_sound_control: bool,
     /// It has a lead at a higher hop, and waits only for that hop's errors. This is when it next may ask for one.
@@ -176,10 +174,6 @@ impl Site {
 }
 
 impl Ward {
-    fn is_gateways_turn_at(&self, level: Level) -> bool {
-        level == Level::Before && self.is_gateways_turn
-    }
-
     fn find_odd(&mut self) {
         if !std::mem::replace(&mut self.is_odd, true) {
             self.due[Level::Before as usize] = Instant::ZERO;
@@ -297,8 +291,6 @@ impl Listed {
             (
                 due.is_some() && may_wait(),
                 !(due.is_some() && is_keen),
-                // One audit of a gateway settles the matter for its whole subnet.
-                !(due.is_some() && ward.is_gateways_turn_at(level)),
                 due.unwrap_or(Instant::NEVER),
                 due.map(|_| Reverse(self.suspicion(duty, ward))),
                 ward.climb.is_none(),
@@ -342,7 +334,7 @@ impl Listed {
         let (duty, site) = (&self.watch.duties[nth], &self.watch.duties[nth].sites[site]);
         let (ward, last) = (&site.wards[ward], site.look.last()?);
         let (mut note, mut target) = (self.roster.site(id)?, self.roster.member(id)?.address);
-        let is_of_gateway = ward.is_gateways_turn_at(level);
+        let is_of_gateway = level == Level::Before && ward.is_gateways_turn;
         if is_of_gateway {
             target.set_ip(note.gateway?);
             let mut notes = site.wards.iter().filter_map(|it| self.roster.site(it.id));
@@ -453,24 +445,6 @@ impl Listed {
             _ => {}
         }
         self.count_accusers(id);
-        self.review_words(nth);
-    }
-
-    /// The route to the member's gateway has left the watched one's, and so has that to every other member of its subnet.
-    fn convict_subnet(&mut self, id: NodeId) {
-        let Some(((nth, site), ward)) = self.find_ward(id) else { return };
-        let (roster, wards) = (self.roster.clone(), &mut self.watch.duties[nth].sites[site].wards);
-        let gateway = |id| roster.site(id).and_then(|it| it.gateway);
-        let (astray, mut convicted) = (wards[ward].astray, Vec::new());
-        for ward in wards.iter_mut().filter(|it| it.id != id && gateway(it.id) == gateway(id)) {
-            // A member that has been found astray on its own account must not be cleared along with its subnet.
-            if ward.is_gateways_turn || ward.astray.is_none_or(|it| it.parting < Parting::Above) {
-                (ward.astray, ward.is_gateways_turn) = (astray, true);
-                ward.due[Level::Before as usize] = self.now + AGAIN;
-                convicted.push(ward.id);
-            }
-        }
-        convicted.into_iter().for_each(|id| self.count_accusers(id));
         self.review_words(nth);
     }
 
