@@ -67,7 +67,7 @@ So the release missed the budget too, and the surge tripled the miss. The same h
 **The budget and the 30 s for a hidden move cannot both be kept.** Until a reply leaks, a site that has moved looks just like an honest one behind a flood. So each site needs answers of its own, and each answer costs 100 probes at the shared router.
 A finding takes sixteen, so 36 sites need 48 s at 1,200 a second, and 150 need 200 s. Giving a site up sooner would hand colluders the credits of honest sites.
 
-We tried it all the same. A watcher took its own silent lots for a sample of the venue's, and divided one budget by the number that it estimated. The venue had 200 nodes, on seed 20101, and the sites moved after the start.
+We tried it all the same, in 0af70a64. A watcher took its own silent lots for a sample of the venue's, and divided one budget by the number that it estimated. The venue had 200 nodes, on seed 20101, and the sites moved after the start.
 
 | | Most probes a second | The move pays until |
 |---|---|---|

@@ -27,14 +27,14 @@ That attempt [was taken back](../routes-taken-back.md#taken-back-again), since i
 ### With no anchor
 There the audit of c37df641 is back, and a move pays for two minutes. The trace showed the subnet's four members losing their credits one by one. Each has an audit of its own for the same gateway, of 12 to 29 probes, at a pace that its hop's sites share.
 
-In the commit "Convict a whole subnet by one audit of its gateway", one audit of a gateway convicted every member of that subnet. It went before the members' own audits, and took the pace of a flood once the watcher had grounds for it.
+In 4d64c01c, one audit of a gateway convicted every member of that subnet. It went before the members' own audits, and took the pace of a flood once the watcher had grounds for it.
 The table gives the last second that paid, in simulation, with `paid --rate 5 --colluders 0 --warm-up 20 --second-subnet --no-anchor`. The figures in brackets are with `--flood`.
 
 | Option | 40 nodes, seed 1 | 60, seed 20102 | 60, seed 20103 |
 |---|---|---|---|
 | As it is | 118 | Over 60 (54) | Over 60 (59.5 of 60) |
 | The pace of a flood alone, which was our first guess | Over 90 (50) | | |
-| A place for each subnet | 1.5 (1.5) | | |
+| A place for each subnet, in 0af70a64 | 1.5 (1.5) | | |
 | One audit for the subnet, first and at that pace | 22 (32.5) | 23.5 (40) | 20.5 (27) |
 
 The last one made no honest pair over 0.2 ms late, and no unflooded router got over 333 probes in a second, against 361 before. A place for each subnet is far quicker, but it made an honest peer 86 ms late for a moment, and [costs too many probes](../silent-routes.md#every-subnet-is-a-place). It would need the subnets to share one trace.
