@@ -16,3 +16,5 @@ On real daemons, with the profile `dev`, 8 cores, and the submitting node 300 ms
 | 13 | 0.5 MiB | Over 60 s | 17.8 s |
 
 **What is open.** By arithmetic, a node serves about 0.8 MB of rosters a second to all its peers together, and takes as much. Every clerk fetches from the submitting node at once, so none finishes early and helps the rest. That limit keeps a member from filling the node's uplink, and 31 copies of the largest admission would fill one of 100 Mbit/s for 10 s. So a fix must send less: compressed rosters, or a different part to each clerk. Both need new notes. [The script](../../tests/open_bugs/breaker2_finds/an-admission-in-transit-holds-up-a-revocation.py) now has 13 clerks.
+
+**A doubt.** The one control with 13 clerks failed too, after 26.8 s, on a host whose load was over 200. So some of the 17.8 s may be 14 daemons of 3,000 members each on 8 cores, and not that limit. Run both on quiet cores first.
