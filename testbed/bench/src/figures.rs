@@ -20,6 +20,9 @@ use crate::trader::{Received, Submitted, Taped};
 use crate::usage::Usage;
 use crate::{Hostility, Role};
 
+/// A burst whose every copy is later than this was put off whole.
+const LEAST_PUT_OFF_NS: i64 = 50_000;
+
 pub(crate) struct Record {
     /// At the start and the end of the measured time.
     pub usage: [Usage; 2],
@@ -110,7 +113,10 @@ pub struct Orders {
 
 #[derive(Debug, Serialize)]
 pub struct Bursts {
-    /// For each timed copy: its time on the link, less its booked time.
+    /// For each burst that was put off whole: by how much. That is added delay, and gives nobody a head start.
+    pub put_off_us: Quantiles,
+    pub put_off_percent: f64,
+    /// For each timed copy: its time on the link, less its booked time, and less what its burst was put off by.
     pub departure_error_us: Quantiles,
     /// The same, for the copies to peers outside the crowd.
     pub departure_error_elsewhere_us: Quantiles,
@@ -133,6 +139,11 @@ pub(crate) fn span_ns(earlier: Instant, later: Instant) -> i64 {
     if later == Instant::NEVER { i64::MAX } else { later.nanos_after(earlier) }
 }
 
+/// How far a burst was put off, if it was, from how long after its booked time each copy left.
+fn put_off_ns(errors_ns: &[i64]) -> Option<i64> {
+    errors_ns.iter().copied().min().filter(|least| (LEAST_PUT_OFF_NS..i64::MAX).contains(least))
+}
+
 impl Bursts {
     /// Also returns each burst's median arrival, by its end.
     fn new(
@@ -143,27 +154,35 @@ impl Bursts {
     ) -> (Self, BTreeMap<u64, Instant>) {
         let (mut errors, mut crowd_spans, mut head_starts) = (Spread::default(), Vec::new(), Vec::new());
         let (mut copies_early, mut copies_missing, mut medians) = (0, 0, BTreeMap::new());
-        let mut errors_elsewhere = Spread::default();
+        let (mut errors_elsewhere, mut put_offs) = (Spread::default(), Vec::new());
         let mut is_in_crowd = vec![false; cast.one_way_ns.len()];
         cast.crowd.iter().for_each(|id| is_in_crowd[id.index()] = true);
         for booking in bookings {
             let is_measured = (usage[0].at..usage[1].at).contains(&booking.instant);
             // By peer: when the last of its datagrams left.
             let mut left = vec![Instant::ZERO; cast.one_way_ns.len()];
+            let mut errors_ns = Vec::with_capacity(booking.copies.len());
             for copy in &booking.copies {
                 let seen = captured.timed.get(&copy.counter).map(|times| times[copy.peer.index()]);
                 let seen = seen.filter(|&at| at != Instant::ZERO).unwrap_or(Instant::NEVER);
-                let error_ns = span_ns(booking.instant, seen).saturating_sub(copy.after_instant_ns.into());
-                copies_early += u64::from(error_ns < 0);
+                let booked = booking.instant.as_nanos().saturating_add_signed(copy.after_instant_ns.into());
+                errors_ns.push(span_ns(Instant::from_nanos(booked), seen));
+                copies_early += u64::from(seen.as_nanos() < booked);
                 copies_missing += u64::from(seen == Instant::NEVER);
-                if is_measured {
-                    let size_ns = if seen == Instant::NEVER { i64::MAX } else { error_ns.abs() };
+                left[copy.peer.index()] = left[copy.peer.index()].max(seen);
+            }
+            if is_measured {
+                let put_off_ns = put_off_ns(&errors_ns);
+                put_offs.extend(put_off_ns);
+                for (copy, error_ns) in booking.copies.iter().zip(errors_ns) {
+                    let is_missing = error_ns == i64::MAX;
+                    let size_ns =
+                        if is_missing { error_ns } else { (error_ns - put_off_ns.unwrap_or(0)).abs() };
                     errors.add(size_ns, 1);
                     if !is_in_crowd[copy.peer.index()] {
                         errors_elsewhere.add(size_ns, 1);
                     }
                 }
-                left[copy.peer.index()] = left[copy.peer.index()].max(seen);
             }
             let left = |id: &evencast_types::NodeId| {
                 Some(left[id.index()]).filter(|&at| at != Instant::ZERO).unwrap_or(Instant::NEVER)
@@ -180,6 +199,8 @@ impl Bursts {
             }
         }
         let bursts = Self {
+            put_off_percent: 100.0 * put_offs.len() as f64 / head_starts.len().max(1) as f64,
+            put_off_us: quantiles(put_offs),
             departure_error_us: errors.quantiles(),
             departure_error_elsewhere_us: errors_elsewhere.quantiles(),
             crowd_span_us: quantiles(crowd_spans),
@@ -319,6 +340,7 @@ impl fmt::Display for Figures {
         let rows = [
             ("departure error", &bursts.departure_error_us),
             ("  outside the metro", &bursts.departure_error_elsewhere_us),
+            ("bursts put off whole", &bursts.put_off_us),
             ("metro burst, first to last", &bursts.crowd_span_us),
             ("one-thread sendmmsg loop", &self.plain_loop_us),
             ("head start from the sender", &bursts.head_start_us),
@@ -389,5 +411,16 @@ impl fmt::Display for Figures {
             f,
             "  copies: {copies_early} early, {copies_missing} unseen, of which the capture dropped up to {capture_dropped}"
         )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_burst_is_put_off_only_if_every_copy_is_late() {
+        let bursts = [[900_000, 903_000, i64::MAX], [4_000, 900_000, 900_000], [i64::MAX; 3]];
+        assert_eq!(bursts.map(|errors_ns| put_off_ns(&errors_ns)), [Some(900_000), None, None]);
     }
 }

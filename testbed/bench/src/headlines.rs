@@ -35,6 +35,12 @@ impl fmt::Display for Headlines<'_> {
             if it.role == Role::Busiest {
                 let error = usual_and_slow(&it.bursts.departure_error_us);
                 write!(f, ", {:.2} Gbit/s out, copies {error} us late", it.mbit_s_out / 1e3)?;
+                let head_start = usual_and_slow(&it.bursts.head_start_us);
+                write!(
+                    f,
+                    ", head start {head_start} us, {:.2}% of bursts put off",
+                    it.bursts.put_off_percent
+                )?;
             }
             writeln!(f, "{}", if it.is_correct() { "" } else { ", NOT CORRECT" })?;
         }
