@@ -200,7 +200,8 @@ impl<S: Suite> Host<S> {
                     let frames = &burst.0.payloads[usize::from(payload)].frames;
                     step.world.treachery.pool(at_ns, frames, machine, step);
                 }
-                let departure = Departure { at: Instant::ZERO, peer: machine.id(), payload, timed: true };
+                let departure =
+                    Departure { at: Instant::ZERO, peer: machine.id(), payload, timed: true, slack_us: 0 };
                 let mut datagram = [0; MAX_DATAGRAM_BYTES];
                 let (_, length) = burst.0.seal(&departure, &mut datagram);
                 process.receive(machine, at_ns, &mut datagram[..length], step);

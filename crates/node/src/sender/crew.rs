@@ -117,7 +117,7 @@ mod tests {
 
     fn wave(slot: u64, copies: usize) -> Vec<Departure> {
         let at = Instant::from_nanos(slot * SLOT_NS);
-        vec![Departure { at, peer: NodeId(1), payload: 0, timed: true }; copies]
+        vec![Departure { at, peer: NodeId(1), payload: 0, timed: true, slack_us: 0 }; copies]
     }
 
     fn called(crew: &mut Crew, departures: &[Departure]) -> Vec<usize> {

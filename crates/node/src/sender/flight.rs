@@ -108,6 +108,12 @@ impl<C: Copies> Flight<C> {
         self.up_to_end(track).get(claimed).map(|departure| departure.at + self.slip())
     }
 
+    /// Until when the first loose shard that nobody has claimed gives way to timed copies.
+    pub fn latest_shard(&self) -> Option<Instant> {
+        let claimed = self.claimed(Track::Loose).load(Ordering::Relaxed);
+        self.copies.departures().get(claimed).map(|shard| shard.latest() + self.slip())
+    }
+
     /// When so many exact copies will be due that the head start could not forgive them all.
     pub fn many_at(&self) -> Option<Instant> {
         let (exact, claimed) =

@@ -47,6 +47,10 @@ impl Copies for Numbered {
         (self.to, 24)
     }
 
+    fn is_shard(&self, departure: &Departure) -> bool {
+        !departure.timed
+    }
+
     /// Only a wire with a raw socket heeds it.
     fn source_port(&self, _: &Departure) -> Option<u16> {
         Some(RACED_PORT)
@@ -99,9 +103,13 @@ impl Rig {
             peer: NodeId(peer),
             payload: 0,
             timed: true,
+            slack_us: 0,
         };
+        self.send_all(id, (0..).zip(offsets_us).map(departure).collect());
+    }
+
+    fn send_all(&mut self, id: u64, departures: Vec<Departure>) {
         let to = SocketAddrV4::new(Ipv4Addr::LOCALHOST, self.receiver.local_addr().unwrap().port());
-        let departures = (0..).zip(offsets_us).map(departure).collect();
         let burst = Numbered { id, to, departures, gate: Arc::clone(&self.gate) };
         self.sender.send(burst).unwrap();
     }
@@ -142,7 +150,8 @@ fn send_raced(from: SocketAddrV4, peers: &[SocketAddrV4]) {
     Links::new(Routes::open().unwrap(), Arc::clone(&wire), from).refresh(&roster);
     let mut outlet = Outlet::new(wire, 0, None);
     for member in roster.members() {
-        let departures = vec![Departure { at: clock::mono(), peer: member.id, payload: 0, timed: true }];
+        let departures =
+            vec![Departure { at: clock::mono(), peer: member.id, payload: 0, timed: true, slack_us: 0 }];
         let burst = Numbered { id: 0, to: member.address, departures, gate: Arc::default() };
         outlet.seal(&burst, &burst.departures);
         assert_eq!(outlet.flush().fates[0], Fate::ByRaw);
@@ -256,6 +265,27 @@ fn a_thread_that_stalls_in_a_crowd_holds_back_no_more_than_a_group() {
 }
 
 #[test]
+fn after_a_stall_a_shard_goes_before_a_copy_only_if_its_own_key_is_nearer() {
+    let mut rig = Rig::new(1);
+    let (gate, start) = (Arc::clone(&rig.gate), clock::mono() + Duration::from_millis(100));
+    let stall = gate.lock().unwrap();
+    let depart = |peer, after_ms, slack_us| Departure {
+        at: start + Duration::from_millis(after_ms),
+        peer: NodeId(peer),
+        payload: 0,
+        timed: slack_us == 0,
+        slack_us,
+    };
+    // The thread stalls in the first burst's first copy, until all the rest is overdue.
+    let bursts =
+        [vec![depart(0, 0, 0), depart(1, 60, 0)], vec![depart(1, 50, 30_000)], vec![depart(1, 55, 1_000)]];
+    (0..).zip(bursts).for_each(|(id, departures)| rig.send_all(id, departures));
+    clock::sleep_until(start + Duration::from_millis(400));
+    drop(stall);
+    assert_eq!(rig.receive(4), [(0, 0), (2, 1), (0, 1), (1, 1)]);
+}
+
+#[test]
 fn threads_start_only_when_there_is_work_for_them() {
     let mut rig = Rig::new(4);
     rig.send(0, (0..10).map(|peer| peer * 100));
@@ -299,7 +329,8 @@ fn stopping_lets_the_bursts_in_flight_finish() {
 #[test]
 fn a_copy_that_the_kernel_refuses_is_not_counted_as_sent_or_on_time() {
     let mut rig = Rig::new(1);
-    let departures = vec![Departure { at: clock::mono(), peer: NodeId(1), payload: 0, timed: true }; 3];
+    let departures =
+        vec![Departure { at: clock::mono(), peer: NodeId(1), payload: 0, timed: true, slack_us: 0 }; 3];
     let to = SocketAddrV4::new(Ipv4Addr::LOCALHOST, 0);
     rig.sender.send(Numbered { id: 0, to, departures, gate: Arc::default() }).unwrap();
     rig.sent.recv_timeout(PATIENCE).unwrap();

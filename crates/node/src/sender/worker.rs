@@ -26,8 +26,8 @@ use super::tally::{LATE_BURST, Tally};
 const WATCH: Duration = Duration::from_micros(120);
 /// The others let go of finished flights this often.
 const TIDY: Duration = Duration::from_millis(100);
-/// Loose shards that are this late go before copies, which are of no use without them.
-const PRESSING: Duration = Duration::from_micros(300);
+/// The second thread sees to loose shards that are this late.
+const OVERDUE: Duration = Duration::from_micros(300);
 /// A sleep that would end sooner than this costs more than it saves.
 const SHORTEST_SLEEP: Duration = Duration::from_micros(25);
 
@@ -98,7 +98,7 @@ impl Role {
     pub fn wake_for(self, Next { copy, many, shard, call, errand, block }: Next) -> Wake {
         let (own, rough) = match self.rank {
             0 => (copy, [None, shard.map(|at| at - LOOSE / 2)]),
-            1 => (None, [many.map(|at| at + WATCH), shard.map(|at| at + PRESSING)]),
+            1 => (None, [many.map(|at| at + WATCH), shard.map(|at| at + OVERDUE)]),
             _ => (None, [copy, shard].map(|it| it.map(|at| at + TIDY))),
         };
         let first = |times: [Option<Instant>; 3]| times.into_iter().flatten().min().unwrap_or(Instant::NEVER);
@@ -181,8 +181,7 @@ impl<C: Copies> Worker<C> {
             self.take_jobs();
             let now = clock::mono();
             let shard = self.next_at(Track::Loose);
-            let is_pressing = shard.is_some_and(|at| at + PRESSING < now);
-            if (is_pressing && self.send_due(Track::Loose, now, GROUP))
+            if (shard.is_some_and(|at| at < now) && self.send_pressing(now))
                 || self.send_due(Track::Exact, now, GROUP)
                 || self.seal_ahead(now)
             {
@@ -278,19 +277,40 @@ impl<C: Copies> Worker<C> {
         None
     }
 
+    /// Sends shards whose own keys are so near that they are further behind than any copy. Says whether there were any.
+    fn send_pressing(&mut self, now: Instant) -> bool {
+        let copy = self.next_at(Track::Exact).map_or(now, |at| at.min(now));
+        let flights = self.flights[Track::Loose as usize].iter().filter(|it| it.0 < copy);
+        let first = flights.filter_map(|it| Some((it.1.latest_shard()?, &it.1))).min_by_key(|it| it.0);
+        let Some(flight) = first.filter(|it| it.0 < copy).map(|it| Rc::clone(it.1)) else { return false };
+        self.load(flight, Track::Loose, now, GROUP);
+        self.flush(Track::Loose, now)
+    }
+
     /// Sends up to `most` of what is due on a track, from any flights. Says whether there was any.
     fn send_due(&mut self, track: Track, now: Instant, most: usize) -> bool {
         let (due_by, mut room) = (if track == Track::Loose { now + LOOSE } else { now }, most);
         while room > 0 && self.next_at(track).is_some_and(|at| at <= due_by) {
             let flight = Rc::clone(&self.flights[track as usize].peek().expect("it has a next copy").1);
-            let claim = flight.claim(track, due_by, room);
-            if !claim.is_empty() {
-                room -= claim.len();
-                flight.load(claim.clone(), &mut self.outlet);
-                self.claims.push((flight, claim));
-            }
+            room -= self.load(flight, track, due_by, room);
         }
-        if room == most {
+        self.flush(track, now)
+    }
+
+    /// Claims and seals up to `most` of a flight's departures, and says how many.
+    fn load(&mut self, flight: Held<C>, track: Track, due_by: Instant, most: usize) -> usize {
+        let claim = flight.claim(track, due_by, most);
+        let count = claim.len();
+        if count > 0 {
+            flight.load(claim.clone(), &mut self.outlet);
+            self.claims.push((flight, claim));
+        }
+        count
+    }
+
+    /// Sends what has been claimed since `now`. Says whether there was any.
+    fn flush(&mut self, track: Track, now: Instant) -> bool {
+        if self.claims.is_empty() {
             return false;
         }
         let tally = &self.post.tally;
@@ -301,7 +321,7 @@ impl<C: Copies> Worker<C> {
             self.drain.note_sent(left);
         }
         let mut fates = flushed.fates.into_iter();
-        if room == 0 && self.claims.len() == 1 && track == Track::Exact {
+        if flushed.count == GROUP && self.claims.len() == 1 && track == Track::Exact {
             tally.note_cost((left - now) / GROUP as u32, self.role.copy_ns);
         }
         for (flight, claim) in self.claims.drain(..) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use evencast_types::{Instant, NodeId};
 
 use crate::crypto::Suite;
-use crate::publish::burst::{Burst, BurstId, Departure, Links, Payload};
+use crate::publish::burst::{BODY_GRACE, Burst, BurstId, Departure, Links, Payload};
 use crate::publish::calendar::{slot_at_or_after, slot_start};
 use crate::publish::planner::Planner;
 use crate::session::seal::sealed_bytes;
@@ -44,7 +44,14 @@ pub(crate) fn book<S: Suite>(
     let mut slot = slot_at_or_after(now + NOTICE);
     let departure = |Feeding { at, post, payload }| {
         slot = planner.calendar.book_body(slot.max(slot_at_or_after(at)), load);
-        Departure { at: slot_start(slot), peer: NodeId(post as u16), payload: payload as u16, timed: false }
+        let (peer, payload) = (NodeId(post as u16), payload as u16);
+        Departure {
+            at: slot_start(slot),
+            peer,
+            payload,
+            timed: false,
+            slack_us: BODY_GRACE.as_micros() as u16,
+        }
     };
     feedings.sort_by_key(|feeding| feeding.at);
     let departures: Vec<_> = feedings.into_iter().map(departure).collect();

@@ -10,7 +10,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::crypto::Suite;
 use crate::post::split::TICK;
 use crate::publish::audience::{Audience, Layout};
-use crate::publish::burst::{Burst, Departure, Payload};
+use crate::publish::burst::{BODY_GRACE, Burst, Departure, Payload};
 use crate::publish::calendar::{Calendar, Load, SLOT_NS, WireCosts, slot_at_or_after, slot_start};
 use crate::publish::filling::Filling;
 use crate::relay::deal::{Deal, Dealer, Dealt, LONGEST_LEAD};
@@ -110,6 +110,7 @@ impl<S: Suite> Booking<S> {
         }
         let Self { mut burst, booked, .. } = self;
         sort_by_slot(&mut burst.departures);
+        share_slack(&mut burst.departures);
         let (instant, is_empty) = (burst.instant, burst.departures.is_empty());
         (burst, Booked { instant, is_empty, ..booked })
     }
@@ -135,6 +136,10 @@ impl<S: Suite> Booking<S> {
                 Some(fit).filter(|it| !shows_size(it))
             });
             chosen = later.unwrap_or(chosen);
+        }
+        let moved = chosen.instant - self.burst.instant;
+        for (shard, ideal) in chosen.shards.iter_mut().zip(&shards) {
+            shard.set_latest((ideal.latest() + moved).max(shard.at + BODY_GRACE));
         }
         self.burst.wrappings.wait_for_relays(&chosen.shards, &self.audience);
         (self.booked.calendar, self.burst.departures, self.burst.instant) =
@@ -203,7 +208,7 @@ impl<S: Suite> Booking<S> {
         for &peer in &audience.peers {
             slot = booked.calendar.book_body(slot, *load);
             let at = |payload| slot_start(slot + u64::from(payload) * slots / datagrams);
-            let copy = |payload| Departure { at: at(payload), peer, payload, timed: false };
+            let copy = |payload| Departure { at: at(payload), peer, payload, timed: false, slack_us: 0 };
             burst.departures.extend((0..datagrams as u16).map(copy));
             needed = needed.max(slot_start(slot + slots) + lead.max(audience.delay(peer).min(farthest)));
         }
@@ -234,7 +239,8 @@ impl<S: Suite> Booking<S> {
             let (at, wave) =
                 (slot_start(last - before), rest.split_off(..size as usize).expect("waves cover the peers"));
             for &peer in wave {
-                let copy = |payload| Departure { at, peer, payload: payload as u16, timed: true };
+                let copy =
+                    |payload| Departure { at, peer, payload: payload as u16, timed: true, slack_us: 0 };
                 burst.departures.extend((first_payload..burst.payloads.len()).map(copy));
             }
         }
@@ -254,6 +260,15 @@ impl<S: Suite> Booking<S> {
                 }
             }
         }
+    }
+}
+
+/// Shards leave in their order, so none may wait for longer than those behind it can.
+fn share_slack(departures: &mut [Departure]) {
+    let mut latest = Instant::NEVER;
+    for shard in departures.iter_mut().rev().filter(|it| it.slack_us > 0) {
+        latest = latest.min(shard.latest());
+        shard.set_latest(latest);
     }
 }
 
@@ -283,10 +298,24 @@ mod tests {
 
     use super::*;
 
+    #[test]
+    fn a_shard_waits_no_longer_than_those_behind_it_can() {
+        let depart = |(slot, slack_us)| Departure {
+            at: slot_start(slot),
+            peer: NodeId(0),
+            payload: 0,
+            timed: false,
+            slack_us,
+        };
+        let mut departures = [(0, 5_000), (50, 0), (100, 800), (101, 3_000)].map(depart);
+        share_slack(&mut departures);
+        assert_eq!(departures.map(|it| it.slack_us), [2_400, 0, 800, 3_000]);
+    }
+
     proptest! {
         #[test]
         fn departures_are_sorted_stably_however_dense(slots in prop::collection::vec(0..60u64, 0..40)) {
-            let depart = |(slot, peer)| Departure { at: slot_start(slot), peer: NodeId(peer), payload: 0, timed: true };
+            let depart = |(slot, peer)| Departure { at: slot_start(slot), peer: NodeId(peer), payload: 0, timed: true, slack_us: 0 };
             let mut sorted: Vec<_> = slots.into_iter().zip(0..).map(depart).collect();
             let mut expected = sorted.clone();
             sort_by_slot(&mut sorted);

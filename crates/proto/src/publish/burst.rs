@@ -34,12 +34,25 @@ pub struct Departure {
     pub payload: u16,
     /// False for a shard of a sealed body and for a second copy, which may leave a little off its time.
     pub timed: bool,
+    /// How much later a shard may leave before its key, or that of a shard behind it, would wait. Zero for a copy.
+    pub slack_us: u16,
+}
+
+impl Departure {
+    /// Until then it gives way to timed copies.
+    pub fn latest(&self) -> Instant {
+        self.at + Duration::from_micros(self.slack_us.into())
+    }
+
+    pub(crate) fn set_latest(&mut self, latest: Instant) {
+        self.slack_us = (latest.nanos_after(self.at) / 1000).clamp(0, u16::MAX.into()) as u16;
+    }
 }
 
 /// For a sleeping thread to wake.
 const LEAST_NOTICE: Duration = Duration::from_micros(80);
 /// A body goes ahead of its key, and can lose this much of that.
-const BODY_GRACE: Duration = Duration::from_micros(300);
+pub(crate) const BODY_GRACE: Duration = Duration::from_micros(300);
 
 /// Moves the departures of a burst that reaches its sender only at `now`, and says how far. Sending the far copies
 /// late and the near ones on time would be unfair. Late for all is not.

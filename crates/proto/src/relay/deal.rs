@@ -107,11 +107,12 @@ impl Dealer {
             burst.wrappings.by_payload.extend(wrapping);
             (burst.payloads.len() - 1) as u16
         };
-        let depart = |peer, lead, payload| Departure {
+        let depart = |peer, lead, slack: Duration, payload| Departure {
             at: instant - audience.delay(peer) - lead,
             peer,
             payload,
             timed: false,
+            slack_us: slack.as_micros() as u16,
         };
 
         let mut departures = Vec::with_capacity(held + loners.len() * plain_shards + audience.peers.len());
@@ -134,7 +135,8 @@ impl Dealer {
                     let watch =
                         is_spare.then(|| Watch { wait_us, needed: shape.needed as u8, salt: rng.random() });
                     let payload = add(index, Some(Wrapping { group: place, watch }));
-                    departures.push(depart(holder, lead, payload));
+                    // Spares wait out the other half of the longer lead.
+                    departures.push(depart(holder, lead, SLACK + sooner / 2, payload));
                 }
             }
         }
@@ -143,7 +145,7 @@ impl Dealer {
 
         let payloads: Vec<_> = (first_plain..shards.len()).map(|index| add(index, None)).collect();
         for &peer in loners {
-            let first = depart(peer, LONER_LEAD + SLACK, 0);
+            let first = depart(peer, LONER_LEAD + SLACK, SLACK, 0);
             departures.extend(payloads.iter().map(|&payload| Departure { payload, ..first }));
         }
         // Two sorted runs, which this merges.
