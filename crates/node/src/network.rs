@@ -52,12 +52,13 @@ impl Network {
         let socket = bind(address)?;
         let port = socket.local_address()?.port();
         probing.follow_port(port);
-        let twins = (0..plan.costs.threads)
+        let twins: Vec<_> = (0..plan.costs.threads)
             .filter(|_| plan.costs.threads > 1)
             .map_while(|_| socket.sending_twin().ok())
             .collect();
         let source = *translation.map_or(public, |translation| translation.local).ip();
-        let raw = Some((RawSocket::open().context("cannot open a raw socket")?, source));
+        let raw = (0..=twins.len()).map(|_| RawSocket::open()).collect::<Result<_, _>>();
+        let raw = Some((raw.context("cannot open a raw socket")?, source));
         let from = SocketAddrV4::new(source, port);
         let uplinks = UplinkWatch::open(from);
         let wire = Arc::new(Wire { socket, twins, raw, links: Default::default(), queues });

@@ -32,8 +32,9 @@ pub struct Wire {
     pub socket: UdpSocket,
     /// By rank. A thread with none sends on `socket`.
     pub twins: Vec<UdpSocket>,
-    /// For copies that are steered or leave from another port, and the address that they leave from.
-    pub raw: Option<(RawSocket, Ipv4Addr)>,
+    /// For copies that are steered or leave from another port, and the address that they leave from. The sockets are by
+    /// rank, since threads that share one contend for it. A thread with none sends on the last.
+    pub raw: Option<(Vec<RawSocket>, Ipv4Addr)>,
     pub links: ArcSwap<LinkTable>,
     /// By rank.
     pub queues: Vec<Queue>,
@@ -169,11 +170,15 @@ impl Outlet {
 
     /// What the kernel charges this thread's sockets for all that has yet to leave.
     pub fn unsent(&self) -> u64 {
-        let (raw, link) =
-            (self.wire.raw.as_ref().map(|it| it.0.as_fd()), self.link.as_ref().map(AsFd::as_fd));
+        let (raw, link) = (self.raw().map(AsFd::as_fd), self.link.as_ref().map(AsFd::as_fd));
         let queue = self.wire.queues.get(self.rank).and_then(|queue| queue.0.try_lock().ok());
         let in_queue = queue.and_then(|mut queue| queue.as_mut().map(XdpSocket::unsent));
         [Some(self.udp().as_fd()), raw, link].iter().flatten().flat_map(queues::unsent).chain(in_queue).sum()
+    }
+
+    fn raw(&self) -> Option<&RawSocket> {
+        let (sockets, _) = self.wire.raw.as_ref()?;
+        sockets.get(self.rank).or(sockets.last())
     }
 
     fn udp(&self) -> &UdpSocket {
@@ -215,7 +220,7 @@ impl Outlet {
             });
             link.send(packets, |nth| divert(&[Fate::ByLink], nth));
         }
-        if let Some((raw, _)) = &self.wire.raw {
+        if let Some(raw) = self.raw() {
             let packets = copies(planned, &[Fate::ByRaw]).filter_map(|(way, packet)| match way {
                 Egress::Raw(uplink, _) => Some((uplink, packet)),
                 Egress::Link(..) | Egress::Udp(_) => None,

@@ -135,7 +135,7 @@ fn sorted<T: Ord>(mut items: Vec<T>) -> Vec<T> {
 /// Sends one copy to each of `peers`, by the routes as they are now.
 fn send_raced(from: SocketAddrV4, peers: &[SocketAddrV4]) {
     let wire = Arc::new(Wire {
-        raw: Some((RawSocket::open().unwrap(), *from.ip())),
+        raw: Some((vec![RawSocket::open().unwrap()], *from.ip())),
         socket: UdpSocket::bind(from).unwrap(),
         links: Default::default(),
         queues: Vec::new(),
