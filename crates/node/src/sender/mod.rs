@@ -22,8 +22,8 @@ use std::sync::mpsc::{SyncSender, TrySendError, sync_channel};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-use evencast_proto::{BurstId, Departure, WireCosts, postpone};
 use evencast_sys::host::{LinkSocket, clock, seat};
+use evencast_proto::{BurstId, WireCosts, postpone};
 
 use copies::Copies;
 use crew::{Crew, Rota};
@@ -129,12 +129,18 @@ impl<C: Copies> Sender<C> {
         if self.plan.costs.link_mbit_s < LOOSE_FROM_MBIT_S {
             return copies.departures().len();
         }
-        let (shards, exact): (Vec<Departure>, Vec<_>) =
-            copies.departures().iter().partition(|it| copies.is_shard(it));
-        let (front, back) = copies.departures_mut().split_at_mut(exact.len());
-        front.copy_from_slice(&exact);
-        back.copy_from_slice(&shards);
-        exact.len()
+        let (mut shards, mut first_loose) = (Vec::with_capacity(copies.departures().len()), 0);
+        for place in 0..copies.departures().len() {
+            let departure = copies.departures()[place];
+            if !departure.timed && copies.is_shard(&departure) {
+                shards.push(departure);
+            } else {
+                copies.departures_mut()[first_loose] = departure;
+                first_loose += 1;
+            }
+        }
+        copies.departures_mut()[first_loose..].copy_from_slice(&shards);
+        first_loose
     }
 
     /// New costs for the calendar, if copies have lately cost a tenth more or less than it thinks.

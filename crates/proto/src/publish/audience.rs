@@ -83,7 +83,12 @@ impl Audience {
     }
 
     pub fn delay(&self, id: NodeId) -> Duration {
-        Duration::from_nanos(self.delay_by_id_ns[id.index()].into())
+        Duration::from_nanos(self.delay_ns(id).into())
+    }
+
+    #[inline]
+    pub fn delay_ns(&self, id: NodeId) -> u32 {
+        self.delay_by_id_ns[id.index()]
     }
 
     /// Zero for a member that has joined since the last refresh.

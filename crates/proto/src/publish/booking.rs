@@ -13,7 +13,7 @@ use crate::publish::audience::{Audience, Layout};
 use crate::publish::burst::{BODY_GRACE, Burst, Departure, Payload};
 use crate::publish::calendar::{Calendar, Load, SLOT_NS, WireCosts, slot_at_or_after, slot_start};
 use crate::publish::filling::Filling;
-use crate::relay::deal::{Deal, Dealer, Dealt, LONGEST_LEAD};
+use crate::relay::deal::{Deal, Dealer, Dealt, DealtShard, LONGEST_LEAD};
 use crate::relay::groups::Groups;
 use crate::wire::BodyKey;
 use crate::wire::batch::Batch;
@@ -95,8 +95,11 @@ pub struct Booked {
 /// One way to fit a burst into the calendar.
 struct Fit {
     calendar: Calendar,
+    /// In the order in which they were dealt.
     shards: Vec<Departure>,
     instant: Instant,
+    /// When the first shard reaches its peer.
+    first_arrival: Instant,
 }
 
 impl<S: Suite> Booking<S> {
@@ -122,9 +125,7 @@ impl<S: Suite> Booking<S> {
         let fit = |calendar, instant| {
             self.fit(calendar, instant, layout, &shards, body.as_ref().is_some_and(|it| it.is_busy))
         };
-        let shows_size = |fit: &Fit| {
-            fit.shards.iter().any(|it| it.at + self.audience.delay(it.peer) + LONGEST_LEAD < fit.instant)
-        };
+        let shows_size = |fit: &Fit| fit.first_arrival + LONGEST_LEAD < fit.instant;
         let before = body.is_some().then(|| calendar.clone());
         let mut chosen = fit(calendar, self.burst.instant);
         if let Some(before) = before.filter(|_| shows_size(&chosen)) {
@@ -139,49 +140,52 @@ impl<S: Suite> Booking<S> {
         }
         let moved = chosen.instant - self.burst.instant;
         for (shard, ideal) in chosen.shards.iter_mut().zip(&shards) {
-            shard.set_latest((ideal.latest() + moved).max(shard.at + BODY_GRACE));
+            shard.set_latest((ideal.departure.latest() + moved).max(shard.at + BODY_GRACE));
         }
-        self.burst.wrappings.wait_for_relays(&chosen.shards, &self.audience);
+        let arrival = |(shard, ideal): (&Departure, &DealtShard)| (shard.payload, ideal.arrival(shard.at));
+        self.burst.wrappings.wait_for_relays(chosen.shards.iter().zip(&shards).map(arrival));
         (self.booked.calendar, self.burst.departures, self.burst.instant) =
             (chosen.calendar, chosen.shards, chosen.instant);
         self.add_timed(layout);
     }
 
-    /// Books the burst for `instant`, or as soon after as there is room. The `shards` are at their ideal times.
+    /// Books the burst for `instant`, or as soon after as there is room.
     fn fit(
         &self,
         mut calendar: Calendar,
         instant: Instant,
         layout: &Layout,
-        shards: &[Departure],
+        shards: &[DealtShard],
         is_busy: bool,
     ) -> Fit {
-        let Self { burst, audience, costs, booked, timed, .. } = self;
+        let Self { burst, audience, booked, timed, .. } = self;
         let (soonest, later) = (slot_at_or_after(booked.laid_out + MARGIN), instant - burst.instant);
         let mut filling = Filling::new(&mut calendar, soonest, booked.body_load, is_busy);
-        let book = |shard: &Departure| {
-            let earliest = instant - audience.delay(shard.peer) - (LONGEST_LEAD - ROOM_TO_MOVE);
-            let slots = (slot_at_or_after(earliest), slot_at_or_after(shard.at + later));
-            Departure {
-                at: slot_start(filling.book(slots, costs.load(burst.datagram_bytes(shard)))),
-                ..*shard
-            }
-        };
-        let shards = shards.iter().map(book).collect();
+        let (opens_ns, mut first_arrival) =
+            ((instant - (LONGEST_LEAD - ROOM_TO_MOVE)).as_nanos(), Instant::NEVER);
+        let mut booked_shards =
+            Vec::with_capacity(shards.len() + audience.peers.len() * timed.payloads.len());
+        for shard in shards {
+            let earliest = Instant::from_nanos(opens_ns.saturating_sub(shard.delay_ns.into()));
+            let slots = (slot_at_or_after(earliest), slot_at_or_after(shard.departure.at + later));
+            let at = slot_start(filling.book(slots, shard.load));
+            first_arrival = first_arrival.min(shard.arrival(at));
+            booked_shards.push(Departure { at, ..shard.departure });
+        }
         let wanted = slot_at_or_after(instant) + filling.moved + layout.tail;
         let waves: Vec<_> =
             layout.waves.iter().map(|&(before, size)| (before, timed.load.times(size))).collect();
         let last = calendar.book_waves(wanted.max(soonest + waves.first().map_or(0, |wave| wave.0)), &waves);
-        Fit { calendar, shards, instant: slot_start(last - layout.tail) }
+        Fit { calendar, shards: booked_shards, instant: slot_start(last - layout.tail), first_arrival }
     }
 
-    /// Returns the shards at their ideal times.
-    fn deal(&mut self, body: &Body) -> Vec<Departure> {
+    fn deal(&mut self, body: &Body) -> Vec<DealtShard> {
         let Body { batch, key, groups, with_spares, with_insured, with_extra_shard, is_held, .. } = body;
         let Self { burst, audience, costs, rng, booked, .. } = self;
         let deal = Deal {
             groups: groups.as_deref(),
             audience,
+            costs: *costs,
             batch,
             key,
             with_spares: *with_spares,
@@ -189,13 +193,12 @@ impl<S: Suite> Booking<S> {
             with_extra_shard: *with_extra_shard,
             is_held: *is_held,
         };
-        let Dealt { departures, to_relays } = booked.dealer.deal(deal, rng, burst);
+        let Dealt { shards, to_relays } = booked.dealer.deal(deal, rng, burst);
         // The more there is to lay out, the later the first of it can leave.
-        booked.laid_out += BOOKING_PER_RELAY * to_relays as u32
-            + BOOKING_PER_LONE_SHARD * (departures.len() - to_relays) as u32;
-        let load = |departure| costs.load(burst.datagram_bytes(departure));
-        booked.body_load = departures.iter().map(load).fold(Load::default(), Load::plus);
-        departures
+        booked.laid_out +=
+            BOOKING_PER_RELAY * to_relays as u32 + BOOKING_PER_LONE_SHARD * (shards.len() - to_relays) as u32;
+        booked.body_load = shards.iter().map(|it| it.load).fold(Load::default(), Load::plus);
+        shards
     }
 
     fn book_at_once(&mut self, lead: Duration) {

@@ -31,11 +31,13 @@ pub struct WireCosts {
 }
 
 /// How long a datagram fills the link.
+#[inline]
 pub(crate) fn link_ns(datagram_bytes: usize, link_mbit_s: u32) -> u32 {
     ((datagram_bytes + FRAMING_BYTES) as u32 * 8 * 1000).div_ceil(link_mbit_s.max(1))
 }
 
 impl WireCosts {
+    #[inline]
     pub(crate) fn load(self, datagram_bytes: usize) -> Load {
         Load {
             cpu_ns: self.copy_ns.div_ceil(self.threads.max(1)),
@@ -52,6 +54,7 @@ pub(crate) struct Load {
 }
 
 impl Load {
+    #[inline]
     pub fn plus(self, other: Self) -> Self {
         Self {
             cpu_ns: self.cpu_ns.saturating_add(other.cpu_ns),
@@ -64,20 +67,24 @@ impl Load {
     }
 
     /// On a slow link one shard fills several slots.
+    #[inline]
     pub fn body_slots(self) -> u32 {
         self.span_ns().div_ceil(BODY_SHARE_NS).max(1)
     }
 
     /// The two work side by side, so the slower sets the pace.
+    #[inline]
     pub fn span_ns(self) -> u32 {
         self.cpu_ns.max(self.link_ns)
     }
 }
 
+#[inline]
 pub(crate) fn slot_at_or_after(instant: Instant) -> u64 {
     instant.as_nanos().div_ceil(SLOT_NS)
 }
 
+#[inline]
 pub(crate) fn slot_start(slot: u64) -> Instant {
     Instant::from_nanos(slot * SLOT_NS)
 }
@@ -107,11 +114,13 @@ impl Calendar {
         }
     }
 
+    #[inline]
     fn load(&self, slot: u64) -> Load {
         let index = slot.checked_sub(self.first_slot);
         index.and_then(|index| self.loads.get(index as usize)).copied().unwrap_or_default()
     }
 
+    #[inline]
     fn add(&mut self, slot: u64, load: Load) {
         let index = slot.saturating_sub(self.first_slot) as usize;
         if index >= self.loads.len() {
@@ -120,6 +129,7 @@ impl Calendar {
         self.loads[index] = self.loads[index].plus(load);
     }
 
+    #[inline]
     pub fn has_room(&self, slot: u64, load: Load) -> bool {
         let booked = self.load(slot);
         booked == Load::default() || booked.plus(load).span_ns() <= BODY_SHARE_NS
@@ -129,6 +139,7 @@ impl Calendar {
         among.find(|&slot| self.has_room(slot, load))
     }
 
+    #[inline]
     pub fn add_body(&mut self, first: u64, load: Load) {
         match load.body_slots() {
             1 => self.add(first, load),

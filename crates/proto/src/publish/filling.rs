@@ -46,6 +46,7 @@ impl<'a> Filling<'a> {
 
     /// Books a shard that is due in the slot `due`, which must not fall from one call to the next. It leaves no
     /// sooner than `earliest`. Both move with the instant.
+    #[inline]
     pub fn book(&mut self, (earliest, due): (u64, u64), load: Load) -> u64 {
         let due = due + self.moved;
         let in_time = (earliest + self.moved).max(self.soonest)..due + 1;

@@ -1,8 +1,9 @@
 //! The publisher's side: which peer gets which shard of a body, and when.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
-use evencast_types::NodeId;
+use evencast_types::{Instant, NodeId};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
@@ -10,6 +11,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::crypto::Suite;
 use crate::publish::audience::Audience;
 use crate::publish::burst::{Burst, Departure, Payload};
+use crate::publish::calendar::{Load, WireCosts};
 use crate::relay::groups::{Group, Groups};
 use crate::relay::watch::{self, RELAYING_TIME};
 use crate::relay::wrapping::Wrapping;
@@ -45,6 +47,7 @@ pub(crate) struct Dealer {
 pub(crate) struct Deal<'a> {
     pub groups: Option<&'a Groups>,
     pub audience: &'a Audience,
+    pub costs: WireCosts,
     pub batch: &'a Batch,
     pub key: &'a BodyKey,
     /// False while the wire has no room for spares.
@@ -57,9 +60,24 @@ pub(crate) struct Deal<'a> {
     pub is_held: bool,
 }
 
+/// One shard for one peer at its ideal time, with all that booking it needs.
+#[derive(Clone, Copy)]
+pub(crate) struct DealtShard {
+    pub departure: Departure,
+    pub delay_ns: u32,
+    pub load: Load,
+}
+
+impl DealtShard {
+    /// When it reaches its peer, if it leaves `at`.
+    pub fn arrival(&self, at: Instant) -> Instant {
+        Instant::from_nanos(at.as_nanos() + u64::from(self.delay_ns))
+    }
+}
+
 pub(crate) struct Dealt {
-    /// At their ideal times, the earliest first.
-    pub departures: Vec<Departure>,
+    /// The earliest first.
+    pub shards: Vec<DealtShard>,
     /// How many of them are for passing on.
     pub to_relays: usize,
 }
@@ -68,8 +86,17 @@ impl Dealer {
     /// Gives each group its own set of shards, each through a member drawn by lot, and each peer that has
     /// no relays the plain body. Adds the payloads to `burst`.
     pub fn deal<S: Suite>(&mut self, deal: Deal<'_>, rng: &mut ChaCha8Rng, burst: &mut Burst<S>) -> Dealt {
-        let Deal { groups, audience, batch, key, with_spares, with_insured, with_extra_shard, is_held } =
-            deal;
+        let Deal {
+            groups,
+            audience,
+            costs,
+            batch,
+            key,
+            with_spares,
+            with_insured,
+            with_extra_shard,
+            is_held,
+        } = deal;
         let is_bypassed = |id: NodeId| groups.is_some_and(|groups| groups.is_bypassed[id.index()]);
         let (groups, loners) = groups.map_or((&[][..], &audience.peers), |it| {
             (&it.all, if with_insured { &it.alone_or_insured } else { &it.alone })
@@ -93,35 +120,36 @@ impl Dealer {
         let plain = seal_shards::<S>(batch.bytes(), plain, key.key);
         let (first_plain, plain_shards) = (relayed.len(), plain.len());
         let sealed = relayed.into_iter().zip(0..).chain(plain.into_iter().zip(FIRST_PLAIN..));
-        let shards: Vec<_> = sealed.map(frame).collect();
+        let frames: Vec<_> = sealed.map(frame).collect();
         // The counter is the nonce, and a peer gets each shard in one form only.
         let first = self.counter + 1;
-        self.counter += shards.len() as u64;
+        self.counter += frames.len() as u64;
         let held: usize = groups.iter().map(|group| all_dealt(group).total).sum();
         burst.payloads.reserve(held + plain_shards + 1);
         burst.wrappings.by_payload.reserve(held);
         burst.wrappings.labels.extend(groups.iter().map(|group| group.labels.clone()));
         let mut add = |index: usize, wrapping: Option<Wrapping>| {
-            let (counter, frames) = (first + index as u64, shards[index].clone());
+            let (counter, frames) = (first + index as u64, frames[index].clone());
             burst.payloads.push(Payload { lane: Lane::Body, counter, frames });
             burst.wrappings.by_payload.extend(wrapping);
-            (burst.payloads.len() - 1) as u16
+            let payload = (burst.payloads.len() - 1) as u16;
+            (payload, costs.load(burst.payload_bytes(payload)))
         };
-        let depart = |peer, lead, slack: Duration, payload| Departure {
-            at: instant - audience.delay(peer) - lead,
-            peer,
-            payload,
-            timed: false,
-            slack_us: slack.as_micros() as u16,
+        let depart = |peer, (arrival, slack_us): (Instant, u16), (payload, load)| {
+            let delay_ns = audience.delay_ns(peer);
+            let at = Instant::from_nanos(arrival.as_nanos().saturating_sub(delay_ns.into()));
+            DealtShard { departure: Departure { at, peer, payload, timed: false, slack_us }, delay_ns, load }
         };
 
-        let mut departures = Vec::with_capacity(held + loners.len() * plain_shards + audience.peers.len());
+        let mut by_payload = Vec::with_capacity(held);
         let mut holders: Vec<NodeId> = Vec::new();
         for (group, place) in groups.iter().zip(0..) {
             let (pushed, total) = (shape.for_group(group.relays).total, dealt(group.relays).total);
             let wanted = if is_held { LEAD_PER_SHARD * shape.needed as u32 } else { Duration::ZERO };
             let sooner = wanted.min(HEAVY_LEAD.saturating_sub(group.lead()));
             let ((hosts, guests), lead) = (group.members.split_at(group.relays), group.lead() + sooner);
+            // Spares wait out the other half of the longer lead.
+            let due = (instant - lead, (SLACK + sooner / 2).as_micros() as u16);
             let hands =
                 [(hosts, 0..total, Duration::ZERO), (guests, total..all_dealt(group).total, group.reach)];
             for (among, indices, reach) in hands {
@@ -135,21 +163,30 @@ impl Dealer {
                     let watch =
                         is_spare.then(|| Watch { wait_us, needed: shape.needed as u8, salt: rng.random() });
                     let payload = add(index, Some(Wrapping { group: place, watch }));
-                    // Spares wait out the other half of the longer lead.
-                    departures.push(depart(holder, lead, SLACK + sooner / 2, payload));
+                    by_payload.push(depart(holder, due, payload));
                 }
             }
         }
-        departures
-            .sort_unstable_by_key(|it| (it.at.nanos_after(instant) << u16::BITS) + i64::from(it.payload));
+        // Plain numbers sort several times faster than what they stand for.
+        let place = |it: &DealtShard| {
+            (it.departure.at.nanos_after(instant) << u16::BITS) + i64::from(it.departure.payload)
+        };
+        let mut order = Vec::from_iter(by_payload.iter().map(place));
+        order.sort_unstable();
+        let mut relayed = order.into_iter().map(|place| by_payload[usize::from(place as u16)]).peekable();
 
-        let payloads: Vec<_> = (first_plain..shards.len()).map(|index| add(index, None)).collect();
-        for &peer in loners {
-            let first = depart(peer, LONER_LEAD + SLACK, SLACK, 0);
-            departures.extend(payloads.iter().map(|&payload| Departure { payload, ..first }));
+        let payloads: Vec<_> = (first_plain..frames.len()).map(|index| add(index, None)).collect();
+        let mut shards = Vec::with_capacity(held + loners.len() * plain_shards);
+        let due = (instant - (LONER_LEAD + SLACK), SLACK.as_micros() as u16);
+        // The farthest were first when the groups were formed, which a newer estimate may have changed.
+        let mut loners = loners.clone();
+        loners.sort_by_key(|&peer| Reverse(audience.delay_ns(peer)));
+        for peer in loners {
+            let at = depart(peer, due, payloads[0]).departure.at;
+            shards.extend(std::iter::from_fn(|| relayed.next_if(|it| it.departure.at <= at)));
+            shards.extend(payloads.iter().map(|&payload| depart(peer, due, payload)));
         }
-        // Two sorted runs, which this merges.
-        departures.sort_by_key(|departure| departure.at);
-        Dealt { departures, to_relays: held }
+        shards.extend(relayed);
+        Dealt { shards, to_relays: held }
     }
 }

@@ -6,8 +6,6 @@
 use bytes::Bytes;
 use evencast_types::{Instant, NodeId};
 
-use crate::publish::audience::Audience;
-use crate::publish::burst::Departure;
 use crate::relay::watch::print;
 use crate::wire::{Field, Frame, Members, Shard, Watch};
 
@@ -64,28 +62,26 @@ pub(crate) struct Wrappings {
 }
 
 impl Wrappings {
-    /// Has each spare's holder wait for its group's last relay, now that both have their times.
-    pub fn wait_for_relays(&mut self, departures: &[Departure], audience: &Audience) {
-        let arrival = |it: &Departure| it.at + audience.delay(it.peer);
+    /// Has each spare's holder wait for its group's last relay, now that each payload's arrival is known.
+    pub fn wait_for_relays(&mut self, arrivals: impl Iterator<Item = (u16, Instant)> + Clone) {
         let mut last = vec![Instant::ZERO; self.labels.len()];
-        for departure in departures {
-            if let Some(&Wrapping { group, watch: None }) =
-                self.by_payload.get(usize::from(departure.payload))
-            {
-                last[usize::from(group)] = last[usize::from(group)].max(arrival(departure));
+        for (payload, arrival) in arrivals.clone() {
+            if let Some(&Wrapping { group, watch: None }) = self.by_payload.get(usize::from(payload)) {
+                last[usize::from(group)] = last[usize::from(group)].max(arrival);
             }
         }
-        for departure in departures {
+        for (payload, arrival) in arrivals {
             if let Some(Wrapping { group, watch: Some(watch) }) =
-                self.by_payload.get_mut(usize::from(departure.payload))
+                self.by_payload.get_mut(usize::from(payload))
             {
-                let ahead_us = (last[usize::from(*group)] - arrival(departure)).as_micros();
+                let ahead_us = last[usize::from(*group)].as_nanos().saturating_sub(arrival.as_nanos()) / 1000;
                 watch.wait_us = watch.wait_us.saturating_add(ahead_us.try_into().unwrap_or(u16::MAX));
             }
         }
     }
 
     /// The length of what takes the place of the tag in this payload's `Shard` frame, if anything does.
+    #[inline]
     pub fn prefix_bytes(&self, payload: u16) -> Option<usize> {
         let Wrapping { group, watch } = self.by_payload.get(usize::from(payload))?;
         let watching = watch.map_or(0, |_| WATCH_BYTES + size_of::<u16>() * self.digests.len());
