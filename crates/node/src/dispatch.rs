@@ -140,7 +140,7 @@ impl Dispatch {
         let thread = seat::spawn("evencast-plan", move || {
             clock::ask_for_short_turns();
             for booking in inbox {
-                let (burst, booked) = booking.run();
+                let (burst, booked) = booking.run_by(&clock::mono);
                 let _ = tell.send(News::Booked(Box::new(booked)));
                 lock(&outgoing).send(burst);
                 shared.waker.wake();

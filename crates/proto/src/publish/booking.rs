@@ -23,6 +23,8 @@ const MARGIN: Duration = Duration::from_micros(500);
 const BOOKING_PER_PEER: Duration = Duration::from_nanos(140);
 const BOOKING_PER_RELAY: Duration = Duration::from_nanos(250);
 const BOOKING_PER_LONE_SHARD: Duration = Duration::from_nanos(40);
+/// The part of a relay's figure that is left once the shards have been coded and dealt.
+const FITTING_PER_RELAY: Duration = Duration::from_nanos(150);
 /// So much of a shard's longest lead is left for the instant to move by, once the shard is booked.
 const ROOM_TO_MOVE: Duration = Duration::from_millis(2);
 /// A body whose instant has moved by more is booked afresh, up to this often.
@@ -92,6 +94,8 @@ pub struct Booked {
     pub(crate) is_empty: bool,
 }
 
+type Clock<'a> = Option<&'a dyn Fn() -> Instant>;
+
 /// One way to fit a burst into the calendar.
 struct Fit {
     calendar: Calendar,
@@ -103,12 +107,22 @@ struct Fit {
 }
 
 impl<S: Suite> Booking<S> {
-    pub fn run(mut self) -> (Burst<S>, Booked) {
+    pub fn run(self) -> (Burst<S>, Booked) {
+        self.run_with(None)
+    }
+
+    /// For a thread that may have waited for a core. It reads `clock` once a body has been coded and dealt, however long
+    /// that took, and books no shard for a time that will have passed.
+    pub fn run_by(self, clock: &dyn Fn() -> Instant) -> (Burst<S>, Booked) {
+        self.run_with(Some(clock))
+    }
+
+    fn run_with(mut self, clock: Clock<'_>) -> (Burst<S>, Booked) {
         self.booked.calendar.forget_before(slot_at_or_after(self.booked.began));
         self.booked.laid_out =
             self.booked.laid_out.max(self.booked.began) + (margin(&self.audience) - MARGIN);
         match self.timed.leaving.clone() {
-            Leaving::InWaves(layout) => self.book_in_waves(&layout),
+            Leaving::InWaves(layout) => self.book_in_waves(&layout, clock),
             Leaving::AtOnce { lead } => self.book_at_once(lead),
         }
         let Self { mut burst, booked, .. } = self;
@@ -118,9 +132,9 @@ impl<S: Suite> Booking<S> {
         (burst, Booked { instant, is_empty, ..booked })
     }
 
-    fn book_in_waves(&mut self, layout: &Layout) {
+    fn book_in_waves(&mut self, layout: &Layout, clock: Clock<'_>) {
         let body = self.body.take();
-        let shards = body.as_ref().map_or(Vec::new(), |body| self.deal(body));
+        let shards = body.as_ref().map_or(Vec::new(), |body| self.deal(body, clock));
         let calendar = std::mem::take(&mut self.booked.calendar);
         let fit = |calendar, instant| {
             self.fit(calendar, instant, layout, &shards, body.as_ref().is_some_and(|it| it.is_busy))
@@ -179,7 +193,7 @@ impl<S: Suite> Booking<S> {
         Fit { calendar, shards: booked_shards, instant: slot_start(last - layout.tail), first_arrival }
     }
 
-    fn deal(&mut self, body: &Body) -> Vec<DealtShard> {
+    fn deal(&mut self, body: &Body, clock: Clock<'_>) -> Vec<DealtShard> {
         let Body { batch, key, groups, with_spares, with_insured, with_extra_shard, is_held, .. } = body;
         let Self { burst, audience, costs, rng, booked, .. } = self;
         let deal = Deal {
@@ -195,8 +209,12 @@ impl<S: Suite> Booking<S> {
         };
         let Dealt { shards, to_relays } = booked.dealer.deal(deal, rng, burst);
         // The more there is to lay out, the later the first of it can leave.
-        booked.laid_out +=
-            BOOKING_PER_RELAY * to_relays as u32 + BOOKING_PER_LONE_SHARD * (shards.len() - to_relays) as u32;
+        let (from, per_relay) = match clock {
+            Some(clock) => (clock() + (margin(audience) - MARGIN), FITTING_PER_RELAY),
+            None => (booked.laid_out, BOOKING_PER_RELAY),
+        };
+        booked.laid_out =
+            from + per_relay * to_relays as u32 + BOOKING_PER_LONE_SHARD * (shards.len() - to_relays) as u32;
         booked.body_load = shards.iter().map(|it| it.load).fold(Load::default(), Load::plus);
         shards
     }

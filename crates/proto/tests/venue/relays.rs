@@ -1,8 +1,8 @@
 use std::time::Duration;
 
 use evencast_proto::wire::Frame;
-use evencast_proto::{Conduct, Output, Production, RoutePolicy};
-use evencast_types::Now;
+use evencast_proto::{Conduct, Output, Production, RoutePolicy, postpone};
+use evencast_types::{Now, OrderId};
 
 use crate::net::{Net, ms};
 
@@ -131,6 +131,21 @@ fn relays_add_no_delay_where_the_farthest_peers_have_none() {
     net.publish(0, 1, 3000, ms(500));
     assert!((1..=32).all(|node| net.lags(node)[1] < TIGHT));
     assert!(net.nodes[1].reads[1].0 - submitted < net.delay(0, 32) + ms(2));
+}
+
+#[test]
+fn a_body_whose_planner_was_held_up_is_booked_for_times_that_have_not_passed() {
+    let mut net = venue(&[(45, 50_000)], 8);
+    net.publish(0, 1, 4096, ms(300));
+    let (now, core) = (net.clock(0), net.core(0));
+    core.submit(now, OrderId(1), &[7; 4096]).unwrap();
+    let sync = |output| if let Output::Sync(mark) = output { Some(mark) } else { None };
+    let mark = std::iter::from_fn(|| core.poll_output(now)).find_map(sync).unwrap();
+    core.handle_durable(now, mark);
+    let booking = core.poll_booking(now).expect("the batch is on disk");
+    let dealt = now.mono + ms(20);
+    let (mut burst, _) = booking.run_by(&|| dealt);
+    assert_eq!(postpone(&mut burst.departures, dealt), Duration::ZERO);
 }
 
 #[test]
