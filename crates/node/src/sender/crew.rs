@@ -14,8 +14,6 @@ pub const SLOT_NS: u64 = 32_768;
 const LONG_SLOT_NS: u64 = 8 * SLOT_NS;
 /// A crowd is sealed this long before it begins, so that all is ready, and the sleep before it is a short and exact one.
 const SEAL_AHEAD: Duration = Duration::from_micros(700);
-/// That costs each thread a second wake-up, and gains nothing while bursts come within this of each other.
-const WARM_FOR: Duration = Duration::from_millis(20);
 /// Slots for two seconds: longer than any burst lasts.
 const SLOTS: usize = 1 << 16;
 
@@ -36,8 +34,6 @@ pub struct Crew {
     copy_ns: u64,
     short: Ring,
     long: Ring,
-    /// When the last burst began.
-    last_began: Option<Instant>,
 }
 
 /// The datagrams in each slot, with its number.
@@ -62,7 +58,7 @@ impl Crew {
         let count = |slot_ns| if threads > 1 { SLOTS * SLOT_NS as usize / slot_ns as usize } else { 0 };
         let [short, long] =
             [SLOT_NS, LONG_SLOT_NS].map(|slot_ns| Ring { slot_ns, slots: vec![(0, 0); count(slot_ns)] });
-        Self { threads, copy_ns: copy_ns.max(1).into(), short, long, last_began: None }
+        Self { threads, copy_ns: copy_ns.max(1).into(), short, long }
     }
 
     pub fn set_cost(&mut self, copy_ns: u32) {
@@ -71,7 +67,7 @@ impl Crew {
 
     /// What these departures newly ask of each thread. The first sends whatever is due, and no more.
     pub fn book(&mut self, exact: &[Departure], loose: &[Departure]) -> Vec<Rota> {
-        let Self { threads, copy_ns, ref mut short, ref mut long, ref mut last_began } = *self;
+        let Self { threads, copy_ns, ref mut short, ref mut long } = *self;
         let mut rotas = vec![Rota::default(); threads];
         if threads == 1 {
             return rotas;
@@ -81,16 +77,13 @@ impl Crew {
             let (before, each) = (ring.add(wave[0].at, wave.len()), per_thread(ring.slot_ns));
             before.div_ceil(each).clamp(1, threads)..(before + wave.len()).div_ceil(each).clamp(1, threads)
         };
-        let began = exact.first().map(|it| it.at);
-        let is_warm =
-            std::mem::replace(last_began, began).zip(began).is_some_and(|(last, it)| it < last + WARM_FOR);
         let (mut first, mut crowd_began) = (0_usize, None);
         for wave in exact.chunk_by(|a, b| a.at == b.at) {
             let at = wave[0].at;
             long.add(at, wave.len());
             rotas[newly_needed(short, wave)].iter_mut().for_each(|rota| rota.calls.push(at));
             // A wave that keeps half the crew busy is part of a crowd, whose copies wait for each other.
-            if !is_warm && wave.len() >= threads * per_thread(SLOT_NS) / 4 {
+            if wave.len() >= threads * per_thread(SLOT_NS) / 4 {
                 let began = *crowd_began.get_or_insert(at);
                 for block in first.div_ceil(GROUP)..(first + wave.len()).div_ceil(GROUP) {
                     rotas[1 + block % (threads - 1)].blocks.push((began - SEAL_AHEAD, block));
@@ -143,11 +136,11 @@ mod tests {
     }
 
     #[test]
-    fn a_crowd_is_sealed_ahead_only_after_a_pause() {
+    fn a_crowd_is_sealed_ahead_however_soon_it_follows_another() {
         let mut crew = Crew::new(4, 1024);
         let blocks =
             |slot| crew.book(&wave(slot, 80), &[]).iter().map(|rota| rota.blocks.len()).sum::<usize>();
-        assert_eq!([100, 300, 500, 2000].map(blocks), [10, 0, 0, 10]);
+        assert_eq!([100, 300, 500, 2000].map(blocks), [10; 4]);
     }
 
     #[test]
