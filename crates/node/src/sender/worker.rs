@@ -11,7 +11,7 @@ use std::sync::mpsc::{Receiver, TryRecvError};
 use std::time::Duration;
 
 use evencast_proto::BurstId;
-use evencast_sys::host::{clock, queues, unresolved_neighbours};
+use evencast_sys::host::{clock, queues, seat, unresolved_neighbours};
 use evencast_types::Instant;
 
 use super::alarm::Alarm;
@@ -177,6 +177,10 @@ impl<C: Copies> Worker<C> {
     pub fn run(mut self) {
         clock::tighten_timer_slack();
         clock::ask_for_short_turns();
+        // The first two must be free to leave a core that another process takes. A crowd can spare any other.
+        if self.role.rank >= 2 {
+            seat::keep_apart();
+        }
         loop {
             self.take_jobs();
             let now = clock::mono();

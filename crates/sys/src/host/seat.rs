@@ -21,15 +21,19 @@ use super::clock;
 const CLEARING_ONE_PART_IN: u32 = 100;
 /// It may save up this much of its time for that.
 const SAVED_UP: Duration = Duration::from_millis(200);
+/// So many cores, besides the seat, are never given to one thread.
+const SHARED_CORES: usize = 2;
 
 struct Room {
     /// The seated thread and its core.
     seat: Option<(Pid, usize)>,
     /// Each leaves before it ends, since another process may then be given its id.
     enrolled: Vec<Pid>,
+    /// Those of them that [keep apart](keep_apart), each with its core.
+    apart: Vec<(Pid, usize)>,
 }
 
-static ROOM: Mutex<Room> = Mutex::new(Room { seat: None, enrolled: Vec::new() });
+static ROOM: Mutex<Room> = Mutex::new(Room { seat: None, enrolled: Vec::new(), apart: Vec::new() });
 
 fn room() -> MutexGuard<'static, Room> {
     ROOM.lock().expect("no thread panics with the lock")
@@ -51,6 +55,10 @@ impl Seat {
             && let Ok(mut room) = ROOM.try_lock()
         {
             room.seat = Some((gettid(), core));
+            if let Some(place) = room.apart.iter().position(|it| it.1 == core) {
+                let (thread, _) = room.apart.swap_remove(place);
+                room.set_apart(thread);
+            }
             self.cleared = room.clear(room.enrolled.iter().copied()).map(|()| core);
             self.rested_at = self.rested_at.max(now) + (clock::mono() - now) * CLEARING_ONE_PART_IN;
         }
@@ -64,6 +72,22 @@ impl Drop for Seat {
 }
 
 impl Room {
+    /// Gives `thread` a core that neither the seated thread has nor another that keeps apart, or else all but the seat.
+    fn set_apart(&mut self, thread: Pid) -> Option<()> {
+        let (seated, seat) = self.seat?;
+        let mut others = sched_getaffinity(seated).ok()?;
+        others.unset(seat).ok()?;
+        let free = Vec::from_iter(cores_of(&others).filter(|&core| self.apart.iter().all(|it| it.1 != core)));
+        if free.len() > SHARED_CORES {
+            // By its id, so that nodes which share a machine do not all pick the same.
+            let core = free[thread.as_raw() as usize % free.len()];
+            others = CpuSet::new();
+            others.set(core).ok()?;
+            self.apart.push((thread, core));
+        }
+        sched_setaffinity(thread, &others).ok()
+    }
+
     /// Confines `threads` to the seated one's other cores. None if it has no other.
     fn clear(&self, threads: impl Iterator<Item = Pid>) -> Option<()> {
         let (seated, core) = self.seat?;
@@ -89,7 +113,9 @@ struct Enrolment(Pid);
 
 impl Drop for Enrolment {
     fn drop(&mut self) {
-        room().enrolled.retain(|&it| it != self.0);
+        let mut room = room();
+        room.enrolled.retain(|&it| it != self.0);
+        room.apart.retain(|it| it.0 != self.0);
     }
 }
 
@@ -104,6 +130,13 @@ pub fn enrol() {
         };
     }
     ENROLMENT.with(|_| ());
+}
+
+/// For threads that wake together and must all run at once. Linux would wake some on one core, and leave others idle. So
+/// each that calls this keeps to a core of its own, until the seat moves there. See journal/the-busiest-sender.md.
+pub fn keep_apart() {
+    enrol();
+    room().set_apart(gettid());
 }
 
 /// Starts a thread that has [enrolled](enrol).
@@ -196,5 +229,31 @@ mod tests {
         drop(enrolled.1);
         enrolled.2.join().unwrap();
         assert!(!room().enrolled.contains(&enrolled.0));
+    }
+
+    #[test]
+    fn threads_that_keep_apart_share_no_core_with_each_other_or_the_seat() {
+        let (me, all, mut seat) = (gettid(), cores(gettid()), Seat::default());
+        seat.keep(clock::mono());
+        let start = |_| {
+            let (tell, told) = sync_channel(0);
+            std::thread::spawn(move || {
+                keep_apart();
+                while tell.send(gettid()).is_ok() {}
+            });
+            (told.recv().unwrap(), told)
+        };
+        let threads = Vec::from_iter((0..all.len().saturating_sub(1 + SHARED_CORES)).map(start));
+        for &core in &all {
+            while room().seat != Some((me, core)) {
+                place(me, &[core]);
+                place(me, &all);
+                seat.rested_at = Instant::ZERO;
+                seat.keep(clock::mono());
+            }
+            let taken = Vec::from_iter(threads.iter().flat_map(|it| cores(it.0)).chain([core]));
+            let distinct = std::collections::BTreeSet::from_iter(&taken);
+            assert_eq!([taken.len(), distinct.len()], [threads.len() + 1; 2]);
+        }
     }
 }
