@@ -85,6 +85,18 @@ impl<S: Suite, L: Store> Core<S, L> {
             most.max(publisher.hold.way_to_quorum(each, &self.context, &publisher.planner));
     }
 
+    /// Closes this node's batch if that is due, and says whether notices wait in [`Self::poll_untimed`]. Send them before
+    /// anything that may wait for another thread or wake one, since each such wait lengthens the hold.
+    pub fn close_batch(&mut self, now: Now) -> bool {
+        #[cfg(feature = "testbed")]
+        if self.conduct.is_some() {
+            return false;
+        }
+        let (publisher, mut signing) = self.signing(now);
+        publisher.close_if_due::<S, L>(&mut signing);
+        self.publisher.hold.has_unsent()
+    }
+
     /// Call it whenever the driver has sent all that the core gave it. A node that has lately waited for a processor
     /// between a batch's stamp and its notice holds its next batches that much longer, so that they keep their places.
     pub fn handle_sent(&mut self, now: impl FnOnce() -> Instant) {

@@ -90,6 +90,10 @@ impl Hold {
         way + self.own_delay.0.saturating_sub(USUAL_DELAY)
     }
 
+    pub fn has_unsent(&self) -> bool {
+        self.unsent_since.is_some()
+    }
+
     /// The notices so far have left the host.
     pub fn handle_sent(&mut self, now: impl FnOnce() -> Instant) {
         if let Some(stamped) = self.unsent_since.take() {

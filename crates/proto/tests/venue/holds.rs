@@ -5,7 +5,7 @@ use std::time::Duration;
 use evencast_proto::batch::{Draft, Header, Place};
 use evencast_proto::notice::Notice;
 use evencast_proto::wire::{Frame, Piece};
-use evencast_proto::{MAX_DATAGRAM_BYTES, Production, Ration};
+use evencast_proto::{MAX_DATAGRAM_BYTES, Output, Production, Ration};
 use evencast_types::{Now, OrderId, Roster, TapeRules};
 
 use crate::net::{Net, id, key, ms};
@@ -171,6 +171,18 @@ fn a_notice_is_in_time_though_the_way_out_is_longer_than_its_credit() {
     net.run(ms(400));
     let (arrived, notice) = notices(&mut net, 0)[0];
     assert!(notice.instant - arrived.wall >= ms(10));
+}
+
+#[test]
+fn a_batchs_notices_can_leave_before_the_rest_of_its_turn() {
+    let mut net = holding();
+    let (now, core) = (net.clock(3), net.core(3));
+    core.handle_sent(|| now.mono);
+    assert!(!core.close_batch(now));
+    core.submit(now, OrderId(1), b"buy").unwrap();
+    assert!(core.close_batch(now));
+    let is_notice = |output| matches!(output, Output::Frames { frames, .. } if matches!(Frame::decode(&mut &frames[..]), Some(Frame::BareNotice { .. })));
+    assert!(std::iter::from_fn(|| core.poll_untimed()).any(is_notice));
 }
 
 /// Node 3 is so far from clerk 0 that its notices have nothing to spare.
