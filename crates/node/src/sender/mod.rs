@@ -22,8 +22,8 @@ use std::sync::mpsc::{SyncSender, TrySendError, sync_channel};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-use evencast_sys::host::{LinkSocket, clock, seat};
 use evencast_proto::{BurstId, WireCosts, postpone};
+use evencast_sys::host::{LinkSocket, clock, seat};
 
 use copies::Copies;
 use crew::{Crew, Rota};

@@ -154,7 +154,9 @@ impl<S: Suite> Booking<S> {
         }
         let moved = chosen.instant - self.burst.instant;
         for (shard, ideal) in chosen.shards.iter_mut().zip(&shards) {
-            shard.set_latest((ideal.departure.latest() + moved).max(shard.at + BODY_GRACE));
+            let by_key =
+                if ideal.departure.slack_us > 0 { ideal.departure.latest() + moved } else { shard.at };
+            shard.set_latest(by_key.max(shard.at + BODY_GRACE));
         }
         let arrival = |(shard, ideal): (&Departure, &DealtShard)| (shard.payload, ideal.arrival(shard.at));
         self.burst.wrappings.wait_for_relays(chosen.shards.iter().zip(&shards).map(arrival));

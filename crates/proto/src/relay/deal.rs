@@ -63,6 +63,7 @@ pub(crate) struct Deal<'a> {
 /// One shard for one peer at its ideal time, with all that booking it needs.
 #[derive(Clone, Copy)]
 pub(crate) struct DealtShard {
+    /// If it has no slack, leaving early earns it none either.
     pub departure: Departure,
     pub delay_ns: u32,
     pub load: Load,
@@ -148,8 +149,9 @@ impl Dealer {
             let wanted = if is_held { LEAD_PER_SHARD * shape.needed as u32 } else { Duration::ZERO };
             let sooner = wanted.min(HEAVY_LEAD.saturating_sub(group.lead()));
             let ((hosts, guests), lead) = (group.members.split_at(group.relays), group.lead() + sooner);
-            // Spares wait out the other half of the longer lead.
-            let due = (instant - lead, (SLACK + sooner / 2).as_micros() as u16);
+            // Spares wait out the other half of the longer lead. In a wave of large bodies, relays need all that they have.
+            let slack = if shape.needed < MANY_SHARDS { SLACK + sooner / 2 } else { Duration::ZERO };
+            let due = (instant - lead, slack.as_micros() as u16);
             let hands =
                 [(hosts, 0..total, Duration::ZERO), (guests, total..all_dealt(group).total, group.reach)];
             for (among, indices, reach) in hands {
