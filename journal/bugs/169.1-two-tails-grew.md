@@ -4,4 +4,6 @@
 
 **Cause.** Neither was traced. The first appeared with [fewer batches](../fewer-batches.md), which also saved a core and a fifth of the link. The second may come from the log's syncs or from the allocator, but that is a guess.
 
+The publisher's tail has since been traced and mended, as [the busiest sender](../the-busiest-sender.md) describes.
+
 Only a timing shows either, so no test is expected to fail.

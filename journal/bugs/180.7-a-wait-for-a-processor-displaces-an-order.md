@@ -6,7 +6,7 @@ An audit by a model found that the promise had been narrowed to leave this out, 
 
 **Fix.** The driver tells the core when the notices have left. The hold allows for the worst such delay of late, beyond the first millisecond and up to 100 ms, and that allowance halves every 5 s. A node that is nearer to the clerks than the venue's reach uses its slack first.
 
-**What it costs.** A node that is short of a core holds its own orders longer, by its own delays.
+**What it costs.** A node that is short of a core holds its own orders longer, by its own delays. That came to 20 to 80 ms for busy publishers on starved machines, so notices now leave [before the rest of the turn](../the-busiest-sender.md#what-the-last-fixes-cost).
 
 **What is left.** The first delay after a calm spell, or one that is longer than the recent ones, can still displace its batch. No hold can know of it beforehand. Among more than 70 clerks another thread sends the notices, and its wait is not counted.
 
