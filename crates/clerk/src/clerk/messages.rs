@@ -10,7 +10,6 @@ use evencast_types::{Instant, NodeId, Now, Sequence};
 
 use super::Clerk;
 use super::gate::price;
-use super::shelf::row_of;
 use crate::engine::Channel;
 use crate::link;
 use crate::message::Message;
@@ -61,15 +60,8 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
         self.engine.is_none() || self.leaders(now).contains(&id)
     }
 
-    /// A leader's proposals still come after its term. And a clerk that wakes from a pause does not know who leads until
-    /// its engine has run.
     pub(super) fn proposals_factor(&self, from: NodeId, now: Instant) -> u32 {
-        let has_led = self.led.get(&from).is_some_and(|&it| now < it + link::SILENCE);
-        if has_led || self.may_propose(from, now) || now - self.due > self.timeout() {
-            1
-        } else {
-            price::STRANGER
-        }
+        if self.may_propose(from, now) { 1 } else { price::STRANGER }
     }
 
     pub(super) fn take_message(&mut self, from: NodeId, message: Message, now: Now) {
@@ -109,13 +101,10 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
             }
             Message::Batches(batches) => {
                 let is_owed = |header: &Header| self.shorthand.take_owed(from, header);
-                let taken = self.shelf.take_answer::<S>((from, batches), &self.roster, is_owed, now.mono);
-                for (batch, is_named) in taken.into_iter().rev() {
-                    let (row, &Header { previous, instant, .. }) = (row_of(&batch), batch.header());
-                    match is_named || previous.end <= self.ledger.cut().end(row.publisher) {
-                        true => self.shorthand.index.add(row, instant, now.wall),
-                        false => self.shorthand.index.add_after(previous, row, instant, now.wall),
-                    }
+                for (row, instant) in
+                    self.shelf.take_answer::<S>((from, batches), &self.roster, is_owed, now.mono)
+                {
+                    self.shorthand.index.add(row, instant, now.wall);
                 }
             }
             Message::Engine(office, channel, bytes) => {

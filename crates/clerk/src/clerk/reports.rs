@@ -40,8 +40,6 @@ pub struct Reports {
     /// The last term in which this clerk waited for more than a quorum's and gained nothing, with a few of a slot's rows
     /// at stake, and with most.
     pub waited_in_vain: [Option<u64>; 2],
-    /// The clerks whose reports did not come while it waited, and have not been in time since.
-    pub stragglers: Vec<NodeId>,
     listeners: BTreeMap<NodeId, Listener>,
 }
 

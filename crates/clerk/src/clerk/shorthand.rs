@@ -18,7 +18,6 @@ use evencast_types::{Instant, NodeId, Now};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
-use super::fetching::MOST_FETCHED_AHEAD;
 use super::gate::{Errand, price};
 use super::reports::MANY_CLERKS;
 use super::{Clerk, FETCH_EVERY};
@@ -258,8 +257,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
         let (slot, bytes) = (short.report().map(|it| it.sighting.slot), encode(&short).len());
         let unopened = Unopened { id, short, bytes };
         let Some(slot) = slot else {
-            let opened = self.open_short(from, unopened, now);
-            return self.shorthand.waiting.extend(opened);
+            return self.open_short(from, unopened, now);
         };
         let own = self.shorthand.unopened.entry(from).or_default();
         own.insert(slot, unopened);
@@ -301,38 +299,29 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
         for (slot, from) in due.into_iter().take(REPORTS_PER_TURN) {
             if self.gate.is_open(from, now.mono)
                 && let Some(unopened) = self.shorthand.unopened.get_mut(&from).and_then(|it| it.remove(&slot))
-                && let Some(mut opened) = self.open_short(from, unopened, now)
-                && self.read_short(&mut opened, now)
             {
-                self.shorthand.waiting.push(opened);
+                self.open_short(from, unopened, now);
             }
         }
     }
 
-    fn open_short(
-        &mut self,
-        from: NodeId,
-        Unopened { id, short, bytes }: Unopened,
-        now: Now,
-    ) -> Option<Waiting> {
+    fn open_short(&mut self, from: NodeId, Unopened { id, short, bytes }: Unopened, now: Now) {
         // A message may come twice, and its writer answers only one doubt.
         let is_known = |it: &Report| self.reports.tray.of(from).is_some_and(|all| all.has_signed(it));
         if short.report().is_some_and(is_known)
             || self.shorthand.waiting.iter().any(|it| (it.from, it.id) == (from, id))
         {
-            return None;
+            return;
         }
         let most_reported = self.bench.as_ref().map_or(MOST_REPORTED_ROWS, most_rows);
         let factor = if short.ballot().is_some() { self.proposals_factor(from, now.mono) } else { 1 };
-        let Some(guess) = Guess::new(short, most_reported) else {
-            self.gate.penalize(from, now.mono);
-            return None;
-        };
+        let Some(guess) = Guess::new(short, most_reported) else { return self.gate.penalize(from, now.mono) };
         self.gate.charge(from, price::ROW * guess.weight() as u32 * factor, now.mono);
         let own = || self.shorthand.waiting.iter().filter(|it| it.from == from);
         let (rows, all_bytes) = own().fold((0, 0), |sum, it| (sum.0 + it.guess.rows(), sum.1 + it.bytes));
-        let has_room = own().count() < MOST_MESSAGES && rows < MOST_ROWS && all_bytes < MOST_UNREAD_BYTES;
-        has_room.then_some(Waiting { from, id, bytes, guess, stage: Stage::New })
+        if own().count() < MOST_MESSAGES && rows < MOST_ROWS && all_bytes < MOST_UNREAD_BYTES {
+            self.shorthand.waiting.push(Waiting { from, id, bytes, guess, stage: Stage::New });
+        }
     }
 
     /// The engine may still need a proposal that is final, but only a report's slot can pass.
@@ -342,10 +331,10 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
 
     pub(super) fn read_shorts(&mut self, now: Now) {
         self.shorthand.asks.retain(|_, it| now.mono < it.until);
+        self.open_reports(now);
         let mut waiting = std::mem::take(&mut self.shorthand.waiting);
         waiting.retain_mut(|it| !self.is_passed(&it.guess.short) && self.read_short(it, now));
         self.shorthand.waiting = waiting;
-        self.open_reports(now);
     }
 
     /// False once it is done with.
@@ -383,11 +372,9 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
         }
         // Its own node may have the batches, and be slow to read them.
         let unread = slot::open(self.unread.awaited_from(now.wall))..slot::open(now.wall);
-        // A print may be too old for a holder to find. And of a report's late rows, or of many, most will not count.
-        let lacks_print = || guess.lacking().any(|it| matches!(it, RowName::Printed { .. }));
-        let is_fetched = || match guess.short.ballot() {
-            Some(_) => (1..=MOST_WANTED).contains(&lacking),
-            None => (1..=MOST_FETCHED_AHEAD).contains(&lacking) && !lacks_print(),
+        // Most of a report's late rows will not count, and their batches may be too old for a print to find.
+        let lacks_late_row = || {
+            guess.short.ballot().is_none() && guess.lacking().any(|it| matches!(it, RowName::Printed { .. }))
         };
         waiting.stage = match stage {
             Stage::Corrected => {
@@ -404,9 +391,8 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
             {
                 Stage::Unread
             }
-            Stage::New | Stage::Unread if is_fetched() => {
-                let until = self.fetch_named(from, guess, now.mono);
-                if lacks_print() { self.doubt(from, id, guess, now.mono) } else { Stage::Fetching(until) }
+            Stage::New | Stage::Unread if (1..=MOST_WANTED).contains(&lacking) && !lacks_late_row() => {
+                Stage::Fetching(self.fetch_named(from, guess, now.mono))
             }
             Stage::Fetching(until) if lacking > 0 && now.mono < until => {
                 if guess.lacking().any(|it| !self.shorthand.asks.contains_key(&key_of(it))) {
@@ -415,15 +401,13 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
                 }
                 stage
             }
-            Stage::New | Stage::Unread | Stage::Fetching(_) => self.doubt(from, id, guess, now.mono),
+            Stage::New | Stage::Unread | Stage::Fetching(_) => {
+                let doubt = guess.doubt(self.shorthand.rng.random());
+                self.links.send(from, Message::Doubt(id, doubt).encode(), now.mono);
+                Stage::Doubted(now.mono + SILENCE * self.tempo.stretch())
+            }
         };
         true
-    }
-
-    fn doubt(&mut self, writer: NodeId, id: u32, guess: &Guess, now: Instant) -> Stage {
-        let doubt = guess.doubt(self.shorthand.rng.random());
-        self.links.send(writer, Message::Doubt(id, doubt).encode(), now);
-        Stage::Doubted(now + SILENCE * self.tempo.stretch())
     }
 
     /// False if it is not what was signed.

@@ -18,12 +18,8 @@ use crate::store::Store;
 /// Both have a file for each proposal, which is named after its number of blocks and its hash.
 const COPIES: &str = "batches";
 const REFERENCES: &str = "logged";
-/// The log is relied on for no batch that is older than this.
-const OLDEST_RELIED_ON: Duration = Duration::from_secs(10);
-/// How much of that is left when a reference is made. Clerks that work off a backlog have no time to copy its batches,
-/// and store its blocks within moments.
-const RELIANCE: Duration = Duration::from_secs(5);
-const BACKLOGS_RELIANCE: Duration = Duration::from_secs(2);
+/// A reference is made to no older batch, and is kept for no longer.
+const LONGEST_RELIANCE: Duration = Duration::from_secs(5);
 
 /// The start of a hash. A second batch with the same would only be held too.
 type Print = [u8; 8];
@@ -39,7 +35,7 @@ pub struct Voted {
     read_log: ReadLog,
     /// The node's log is on its disk up to here.
     pub synced: u64,
-    /// Until when each reference may be relied on, by the file's name.
+    /// Since when the oldest reference has been relied on, by the file's name.
     relied: Vec<(Vec<u8>, Instant)>,
 }
 
@@ -65,11 +61,8 @@ impl Voted {
     /// Call it before the vote. Unless it `may_refer`, every batch is copied.
     pub fn save(&mut self, proposal: &Proposal, desk: &Desk, may_refer: bool, now: Now) {
         let (mut copies, mut prints, mut first, mut last) = (Vec::new(), Vec::new(), u64::MAX, 0);
-        let is_backlog =
-            proposal.blocks().next().is_some_and(|it| now.wall - it.end > RELIANCE - BACKLOGS_RELIANCE);
-        let reliance = if is_backlog { BACKLOGS_RELIANCE } else { RELIANCE };
         for row in proposal.blocks().inspect(|it| desk.expect_rows(it.rows())).flat_map(Block::rows) {
-            match desk.position(&row, now.wall - (OLDEST_RELIED_ON - reliance)).map(u64::from) {
+            match desk.position(&row, now.wall - LONGEST_RELIANCE).map(u64::from) {
                 Some(position) if may_refer && position < self.synced => {
                     (first, last) = (first.min(position), last.max(position));
                     prints.push(print_of(&row.hash));
@@ -88,7 +81,7 @@ impl Voted {
         }
         if !prints.is_empty() {
             self.store.put(REFERENCES, &name, &encode(&(first..last + 1, prints)));
-            self.relied.push((name, now.mono + reliance));
+            self.relied.push((name, now.mono));
         }
     }
 
@@ -107,7 +100,7 @@ impl Voted {
 
     /// True if it has copied batches, which should then be saved at once.
     pub fn tend(&mut self, now: Instant) -> bool {
-        let is_due = self.relied.iter().any(|it| now >= it.1);
+        let is_due = self.relied.first().is_some_and(|it| now >= it.1 + LONGEST_RELIANCE);
         if is_due {
             self.copy_from_log(now);
         }
@@ -130,7 +123,7 @@ impl Voted {
                 self.store.remove(REFERENCES, &name);
             } else {
                 self.store.put(REFERENCES, &name, &encode(&(span, lacking)));
-                self.relied.push((name, now + RELIANCE));
+                self.relied.push((name, now));
             }
         }
     }

@@ -22,12 +22,10 @@ const WINDOW: usize = 1024;
 pub const NOTES_PER_STEP: usize = 100;
 pub const STEP: Duration = Duration::from_millis(1);
 /// A clerk sends only at the end of a turn, so a long turn gets the notes of up to so many steps.
-const MOST_STEPS: u128 = 200;
-/// One peer gets a note each so often, which is about 5 MB/s, and this much ahead of that for every so many peers. A turn's
-/// notes go to each peer in turn, so the more of those there are, the further apart one peer's notes leave.
+const MOST_STEPS: u128 = 50;
+/// One peer gets a note each so often, which is about 5 MB/s, and this much ahead of that.
 const PEER_PACE: Duration = Duration::from_micros(250);
 const PEER_BURST: Duration = Duration::from_millis(50);
-const PEERS_PER_BURST: usize = 8;
 /// A peer for which so much is queued gets no answers to its requests.
 const CONGESTED_BYTES: usize = 2 << 20;
 /// An acknowledgement waits so long for a note to ride on, or until so many notes need one.
@@ -198,12 +196,10 @@ impl Links {
             peer.expire(now);
             peer.acks.drain(..).for_each(|ack| send(id, ack));
         }
-        let busy = self.peers.values().filter(|it| it.has_notes()).count();
-        let (burst, mut is_busy) =
-            (PEER_BURST.mul_f32((busy as f32 / PEERS_PER_BURST as f32).max(1.0)), busy > 0);
+        let mut is_busy = true;
         while self.step.1 > 0 && std::mem::take(&mut is_busy) {
             for (&id, peer) in &mut self.peers {
-                if let Some(note) = peer.next_note(now, burst) {
+                if let Some(note) = peer.next_note(now) {
                     send(id, note);
                     (self.step.1, is_busy) = (self.step.1.saturating_sub(1), true);
                 }
@@ -240,8 +236,8 @@ impl Peer {
             && !(self.lost.is_empty() && self.short.is_empty() && self.long.is_empty())
     }
 
-    fn next_note(&mut self, now: Instant, burst: Duration) -> Option<Bytes> {
-        if !self.has_notes() || self.paced > now + burst {
+    fn next_note(&mut self, now: Instant) -> Option<Bytes> {
+        if !self.has_notes() || self.paced > now + PEER_BURST {
             return None;
         }
         self.paced = self.paced.max(now) + PEER_PACE;

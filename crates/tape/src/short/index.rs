@@ -5,7 +5,6 @@ use std::cell::OnceCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-use evencast_batch::batch::Place;
 use evencast_batch::crypto::Hash;
 use evencast_types::{NodeId, Sequence, WallTime};
 use rustc_hash::FxHashMap;
@@ -57,8 +56,6 @@ struct Seen {
     instant: WallTime,
     /// It stays until the tape is well past this slot.
     came: Slot,
-    /// It goes by its place in its slot too.
-    is_placed: bool,
 }
 
 /// The batches whose instants are in one slot. A leader looks each up once for every clerk, so they lie side by side.
@@ -101,56 +98,31 @@ pub struct RowIndex {
 }
 
 impl RowIndex {
-    /// The batch must be well signed, and come after the earlier ones of its slot.
-    pub fn add(&mut self, row: Row, instant: WallTime, now: WallTime) {
-        self.insert(row, instant, true, now);
-    }
-
-    /// The same for one whose `parent` may be missing. It must not take that one's place, or every short message on its
-    /// slot would be misread.
-    pub fn add_after(&mut self, parent: Place, row: Row, instant: WallTime, now: WallTime) {
-        let parent = self.chains.get(row.publisher.index()).and_then(|seen| {
-            Some(&seen[seen.binary_search_by_key(&(parent.end, parent.hash), |it| (it.end, it.hash)).ok()?])
-        });
-        let is_placed = parent.is_some_and(|it| it.is_placed || slot::of(it.instant) < slot::of(instant));
-        self.insert(row, instant, is_placed, now);
-    }
-
-    fn insert(
-        &mut self,
-        Row { publisher, end, hash }: Row,
-        instant: WallTime,
-        is_placed: bool,
-        now: WallTime,
-    ) {
+    /// The batch must be well signed.
+    pub fn add(&mut self, Row { publisher, end, hash }: Row, instant: WallTime, now: WallTime) {
         self.chains.resize_with(self.chains.len().max(publisher.index() + 1), VecDeque::new);
         let seen = &mut self.chains[publisher.index()];
         while seen.front().is_some_and(|it| it.came + STUCK < self.taped) || seen.len() >= MOST_PER_PUBLISHER
         {
             seen.pop_front();
         }
-        let new = Seen { end, hash, instant, came: slot::of(now).max(self.taped), is_placed };
-        let found = match seen.back().is_none_or(|it| it.end < end) {
-            true => Err(seen.len()),
-            false => seen.binary_search_by_key(&(end, hash), |it| (it.end, it.hash)),
-        };
-        match found {
-            Ok(at) if seen[at].is_placed => return,
-            Ok(at) => seen[at].is_placed = is_placed,
-            Err(at) if at == seen.len() && seen.back().is_none_or(|it| it.end < end) => seen.push_back(new),
-            Err(at) => {
-                if seen.range(at.saturating_sub(1)..).take(2).any(|it| it.end == end) {
-                    self.forked.insert(publisher, new.came);
-                }
-                seen.insert(at, new);
+        let new = Seen { end, hash, instant, came: slot::of(now).max(self.taped) };
+        if seen.back().is_none_or(|it| it.end < end) {
+            seen.push_back(new);
+        } else if let Err(at) = seen.binary_search_by_key(&(end, hash), |it| (it.end, it.hash)) {
+            if seen.range(at.saturating_sub(1)..).take(2).any(|it| it.end == end) {
+                self.forked.insert(publisher, new.came);
             }
+            seen.insert(at, new);
+        } else {
+            return;
         }
         while let Some(old) = self.sheets.first_entry().filter(|it| *it.key() + STUCK < self.taped) {
             old.remove();
         }
         let slot = slot::of(instant);
         let has_room = self.sheets.len() < MOST_SLOTS || self.sheets.contains_key(&slot);
-        if is_placed && has_room && slot + STUCK >= self.taped && slot <= slot::of(now) + STUCK {
+        if has_room && slot + STUCK >= self.taped && slot <= slot::of(now) + STUCK {
             let sheet = self.sheets.entry(slot).or_default();
             if sheet.entries.len() < MOST_PER_SLOT {
                 sheet.entries.push(Entry { publisher, end, hash, time: instant });

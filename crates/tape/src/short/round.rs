@@ -1,7 +1,5 @@
 //! The short form of one block of a proposal, with its bundle.
 
-use std::cell::LazyCell;
-
 use evencast_batch::crypto::Hash;
 use evencast_types::{MAX_CLERKS, WallTime};
 use serde::{Deserialize, Serialize};
@@ -66,8 +64,7 @@ impl ShortRound {
         rows + self.reports.len() * (rows + 16 * inherited) / REPORTS_PER_ROW
     }
 
-    /// A row that is not in the block, nor in those that led to the `cut`, may be known to few clerks, unless most reports
-    /// name it.
+    /// A row that is not in the block, nor in those that led to the `cut`, may be known to few clerks.
     pub fn of(round: &Round, cut: &Cut, writer: &mut Writer<'_>) -> Self {
         let (bundle, block) = (round.bundle(), &round.block);
         let named = bundle.rows.iter().map(|&row| (row, None));
@@ -78,12 +75,8 @@ impl ShortRound {
         let rows = Vec::from_iter(same.iter().map(|it| it[0].0));
 
         let (slot, first) = (bundle.slot(), writer.meaning.0.len());
-        let widely_named = LazyCell::new(|| bundle.widely_named());
-        let listing = writer.list(&rows, slot, |at| {
-            time(at).is_some()
-                || rows[at].end <= cut.end(rows[at].publisher)
-                || widely_named.binary_search(&rows[at]).is_ok()
-        });
+        let listing =
+            writer.list(&rows, slot, |at| time(at).is_some() || rows[at].end <= cut.end(rows[at].publisher));
         let subset =
             |is_in: &dyn Fn(usize) -> bool| Subset::of((0..rows.len()).filter(|&at| is_in(at)), rows.len());
         let is_odd =
