@@ -39,7 +39,7 @@ These are `sim tape --nodes 1000 --flow capped --real-signatures --charge 1.5`, 
 |---|---|---|---|---|
 | `tangles`: one member offers rival openings twice a second, for 5 s | 1.22 s | 1.06 s | 1.00 s | 1 s, narrowly missed |
 | `forks`: 15% of the members fork at once | 1.46 s | 1.77 s | 1.28 s | 2 s, met |
-| `shares`: 15% offer their whole shares to two fifths of the clerks | | | | 2 s, [not met](bugs/180.9-offered-shares-hold-up-the-tape.md) |
+| `shares`: 15% offer their whole shares to two fifths of the clerks | | | | 2 s, not met until [later](bugs/180.9-offered-shares-hold-up-the-tape.md) |
 | `quorum-returns` | 8.5 s, and 5.6 s six seconds after the return | | | Under 1 s within 5 s, not met |
 | `cut-off` | 4.8 s and rising, seven seconds after the heal | | | The same, not met |
 

@@ -104,14 +104,13 @@ fn rival_openings_again_and_again_do_not_stop_the_tape() {
     assert!(lag < 1500, "{lag} ms behind");
 }
 
-/// Each block waits until a quorum has fetched all that a third hold.
+/// 180.9. Each block waits until a quorum has fetched all that a third name.
 #[test]
-#[should_panic(expected = "open bug 180.9")]
 fn colluders_that_offer_their_whole_shares_to_a_third_of_the_clerks_do_not_hold_up_the_tape() {
     let mut venue = warm(Venue::new(Plan { members: 60, ..plan(6, 7, 7) }));
     for id in 20..60 {
         venue.offer_to_few(NodeId(id), 30);
     }
     let lag = worst_lag_ms(&mut venue, 4, |_| ());
-    assert!(lag < 2000, "open bug 180.9: {lag} ms behind");
+    assert!(lag < 2000, "{lag} ms behind");
 }
