@@ -68,3 +68,37 @@ fn a_stop_is_replayed_slot_by_slot_only_if_a_third_of_the_clerks_speak_of_it() {
     assert_eq!(slots_after_a_stop(1), [SLOT + 1000]);
     assert_eq!(slots_after_a_stop(2), Vec::from_iter(SLOT..SLOT + 40));
 }
+
+/// A certificate's blocks and openings must fit in what a member takes on trust.
+#[test]
+fn a_leader_adds_no_block_to_a_proposal_that_is_full_of_carried_batches() {
+    let mut tape = Tape::new(4);
+    let chain = std::iter::successors(Some(first(50, -900)), |it| Some(after(it, -900, "")));
+    let chain = Vec::from_iter(chain.take(MOST_CARRIED + 100));
+    let bundles = [(); 2].map(|()| {
+        tape.slot += 1;
+        tape.unanimous(&[], &[&chain[chain.len() - 1]])
+    });
+    let (held, ballot) = (Held::of(&chain), tape.ballot());
+    let parent = Parent { bench: &tape.bench, roster: &tape.roster, ballot: &ballot, cut: tape.ledger.cut() };
+    assert_eq!(Proposal::build(parent, &bundles, &[], &held).unwrap().blocks().count(), 1);
+}
+
+#[test]
+fn a_report_names_a_small_offer_at_once_and_large_ones_each_in_turn() {
+    let (mut tape, opening) = (Tape::new(1), first(99, 0));
+    let (mut desk, heavy) = (desk(&mut tape), Vec::from_iter((50..56).map(|id| heavy_chain(id, 20))));
+    for batch in heavy.iter().flatten().chain([&opening]) {
+        desk.offer(batch.clone(), batch.hash(), at(0));
+    }
+    let mut turns = std::collections::BTreeSet::new();
+    for slot in SLOT..SLOT + 300 {
+        let late = sightings(&mut desk, slot..=slot).remove(0).late;
+        let named =
+            Vec::from_iter(late.chunk_by(|a, b| a.publisher == b.publisher).map(|it| it[0].publisher.0));
+        assert!(matches!(named[..], [50..56, 99]), "{named:?}");
+        turns.insert(named[0]);
+        desk.advance(&tape.decide(&[], &[], &Held::default()).blocks[0]);
+    }
+    assert_eq!(turns.len(), heavy.len());
+}
