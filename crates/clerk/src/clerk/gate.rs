@@ -58,8 +58,9 @@ pub enum Errand {
 pub struct Gate {
     notes: BTreeMap<NodeId, Instant>,
     errands: BTreeMap<(NodeId, Errand), Instant>,
-    /// By id. These go by the times of arrival, since a clerk may read many seconds of them at once.
-    notices: Vec<WallTime>,
+    /// By id, when the last notice came, and what was then owed. A clerk may read many seconds of them at once, and the
+    /// venue's time may be set back.
+    notices: Vec<(WallTime, Duration)>,
 }
 
 impl Gate {
@@ -91,14 +92,14 @@ impl Gate {
 
     /// False if the publisher has sent too many. It gains nothing by that which it would not by leaving the notice out.
     pub fn admits_notice(&mut self, publisher: NodeId, arrived: WallTime) -> bool {
-        self.notices.resize(self.notices.len().max(publisher.index() + 1), WallTime::ZERO);
-        let paid = &mut self.notices[publisher.index()];
-        // Otherwise the venue's time has been set back.
-        if *paid <= arrived + 2 * BURST && *paid > arrived + BURST {
-            return false;
-        }
-        *paid = if *paid > arrived + BURST { arrived } else { (*paid).max(arrived) } + price::NOTICE;
-        true
+        self.notices.resize(self.notices.len().max(publisher.index() + 1), Default::default());
+        let (last, owed) = &mut self.notices[publisher.index()];
+        let is_set_back = *last - arrived > BURST;
+        *owed = if is_set_back { Duration::ZERO } else { owed.saturating_sub(arrived - *last) };
+        *last = arrived;
+        let is_admitted = *owed <= BURST;
+        *owed += price::NOTICE * u32::from(is_admitted);
+        is_admitted
     }
 }
 
@@ -124,5 +125,14 @@ mod tests {
         assert_eq!((0..100_000).filter(|_| gate.admits_notice(NodeId(1), start)).count(), 20_001);
         assert!(gate.admits_notice(NodeId(2), start));
         assert!(gate.admits_notice(NodeId(1), start - Duration::from_secs(60)));
+    }
+
+    #[test]
+    fn no_honest_notice_is_dropped_however_far_the_time_is_set_back() {
+        for seconds in 0..6 {
+            let (mut gate, start) = (Gate::default(), WallTime::from_nanos(1 << 60));
+            assert!(gate.admits_notice(NodeId(1), start));
+            assert!(gate.admits_notice(NodeId(1), start - Duration::from_secs(seconds)), "{seconds} s");
+        }
     }
 }
