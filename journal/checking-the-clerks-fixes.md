@@ -15,6 +15,5 @@ A model read the fixes of bugs 180.1 to 180.8, 181.8 and 181.9, and tried the de
 **Leads that nobody has run.**
 
 - No false clerk was run, and neither were the replica's guards or a colluder's replay of an honest member's batches.
-- A clerk that wakes from a pause reads its peers' backlog in its old view, and may charge a true leader as a stranger. About 62,000 rows would shut that leader out.
-- `Gate::admits_notice` drops honest notices for up to 2 s after a clerk's time is set back by 2 to 4 s.
-- `Proving` refuses a true entry whose brief and blocks take over 32 MiB, and shuns each peer that gives it. That takes about 190,000 openings, or one certificate for three of the largest proposals.
+
+The other leads became [199.3](bugs/199.3-a-true-leader-is-charged-as-a-stranger.md), [199.4](bugs/199.4-notices-are-dropped-after-the-time-is-set-back.md) and [199.5](bugs/199.5-a-proposal-outgrows-what-a-member-takes.md).

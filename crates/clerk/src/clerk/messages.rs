@@ -60,8 +60,15 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
         self.engine.is_none() || self.leaders(now).contains(&id)
     }
 
+    /// A leader's proposals still come after its term. And a clerk that wakes from a pause does not know who leads until
+    /// its engine has run.
     pub(super) fn proposals_factor(&self, from: NodeId, now: Instant) -> u32 {
-        if self.may_propose(from, now) { 1 } else { price::STRANGER }
+        let has_led = self.led.get(&from).is_some_and(|&it| now < it + link::SILENCE);
+        if has_led || self.may_propose(from, now) || now - self.due > self.timeout() {
+            1
+        } else {
+            price::STRANGER
+        }
     }
 
     pub(super) fn take_message(&mut self, from: NodeId, message: Message, now: Now) {

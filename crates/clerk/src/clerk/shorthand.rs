@@ -257,7 +257,8 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
         let (slot, bytes) = (short.report().map(|it| it.sighting.slot), encode(&short).len());
         let unopened = Unopened { id, short, bytes };
         let Some(slot) = slot else {
-            return self.open_short(from, unopened, now);
+            let opened = self.open_short(from, unopened, now);
+            return self.shorthand.waiting.extend(opened);
         };
         let own = self.shorthand.unopened.entry(from).or_default();
         own.insert(slot, unopened);
@@ -299,29 +300,38 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
         for (slot, from) in due.into_iter().take(REPORTS_PER_TURN) {
             if self.gate.is_open(from, now.mono)
                 && let Some(unopened) = self.shorthand.unopened.get_mut(&from).and_then(|it| it.remove(&slot))
+                && let Some(mut opened) = self.open_short(from, unopened, now)
+                && self.read_short(&mut opened, now)
             {
-                self.open_short(from, unopened, now);
+                self.shorthand.waiting.push(opened);
             }
         }
     }
 
-    fn open_short(&mut self, from: NodeId, Unopened { id, short, bytes }: Unopened, now: Now) {
+    fn open_short(
+        &mut self,
+        from: NodeId,
+        Unopened { id, short, bytes }: Unopened,
+        now: Now,
+    ) -> Option<Waiting> {
         // A message may come twice, and its writer answers only one doubt.
         let is_known = |it: &Report| self.reports.tray.of(from).is_some_and(|all| all.has_signed(it));
         if short.report().is_some_and(is_known)
             || self.shorthand.waiting.iter().any(|it| (it.from, it.id) == (from, id))
         {
-            return;
+            return None;
         }
         let most_reported = self.bench.as_ref().map_or(MOST_REPORTED_ROWS, most_rows);
         let factor = if short.ballot().is_some() { self.proposals_factor(from, now.mono) } else { 1 };
-        let Some(guess) = Guess::new(short, most_reported) else { return self.gate.penalize(from, now.mono) };
+        let Some(guess) = Guess::new(short, most_reported) else {
+            self.gate.penalize(from, now.mono);
+            return None;
+        };
         self.gate.charge(from, price::ROW * guess.weight() as u32 * factor, now.mono);
         let own = || self.shorthand.waiting.iter().filter(|it| it.from == from);
         let (rows, all_bytes) = own().fold((0, 0), |sum, it| (sum.0 + it.guess.rows(), sum.1 + it.bytes));
-        if own().count() < MOST_MESSAGES && rows < MOST_ROWS && all_bytes < MOST_UNREAD_BYTES {
-            self.shorthand.waiting.push(Waiting { from, id, bytes, guess, stage: Stage::New });
-        }
+        let has_room = own().count() < MOST_MESSAGES && rows < MOST_ROWS && all_bytes < MOST_UNREAD_BYTES;
+        has_room.then_some(Waiting { from, id, bytes, guess, stage: Stage::New })
     }
 
     /// The engine may still need a proposal that is final, but only a report's slot can pass.
@@ -331,10 +341,10 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
 
     pub(super) fn read_shorts(&mut self, now: Now) {
         self.shorthand.asks.retain(|_, it| now.mono < it.until);
-        self.open_reports(now);
         let mut waiting = std::mem::take(&mut self.shorthand.waiting);
         waiting.retain_mut(|it| !self.is_passed(&it.guess.short) && self.read_short(it, now));
         self.shorthand.waiting = waiting;
+        self.open_reports(now);
     }
 
     /// False once it is done with.

@@ -18,8 +18,12 @@ use crate::store::Store;
 /// Both have a file for each proposal, which is named after its number of blocks and its hash.
 const COPIES: &str = "batches";
 const REFERENCES: &str = "logged";
-/// A reference is made to no older batch, and is kept for no longer.
-const LONGEST_RELIANCE: Duration = Duration::from_secs(5);
+/// The log is relied on for no batch that is older than this.
+const OLDEST_RELIED_ON: Duration = Duration::from_secs(10);
+/// How much of that is left when a reference is made. Clerks that work off a backlog have no time to copy its batches,
+/// and store its blocks within moments.
+const RELIANCE: Duration = Duration::from_secs(5);
+const BACKLOGS_RELIANCE: Duration = Duration::from_secs(2);
 
 /// The start of a hash. A second batch with the same would only be held too.
 type Print = [u8; 8];
@@ -35,7 +39,7 @@ pub struct Voted {
     read_log: ReadLog,
     /// The node's log is on its disk up to here.
     pub synced: u64,
-    /// Since when the oldest reference has been relied on, by the file's name.
+    /// Until when each reference may be relied on, by the file's name.
     relied: Vec<(Vec<u8>, Instant)>,
 }
 
@@ -61,8 +65,11 @@ impl Voted {
     /// Call it before the vote. Unless it `may_refer`, every batch is copied.
     pub fn save(&mut self, proposal: &Proposal, desk: &Desk, may_refer: bool, now: Now) {
         let (mut copies, mut prints, mut first, mut last) = (Vec::new(), Vec::new(), u64::MAX, 0);
+        let is_backlog =
+            proposal.blocks().next().is_some_and(|it| now.wall - it.end > RELIANCE - BACKLOGS_RELIANCE);
+        let reliance = if is_backlog { BACKLOGS_RELIANCE } else { RELIANCE };
         for row in proposal.blocks().inspect(|it| desk.expect_rows(it.rows())).flat_map(Block::rows) {
-            match desk.position(&row, now.wall - LONGEST_RELIANCE).map(u64::from) {
+            match desk.position(&row, now.wall - (OLDEST_RELIED_ON - reliance)).map(u64::from) {
                 Some(position) if may_refer && position < self.synced => {
                     (first, last) = (first.min(position), last.max(position));
                     prints.push(print_of(&row.hash));
@@ -81,7 +88,7 @@ impl Voted {
         }
         if !prints.is_empty() {
             self.store.put(REFERENCES, &name, &encode(&(first..last + 1, prints)));
-            self.relied.push((name, now.mono));
+            self.relied.push((name, now.mono + reliance));
         }
     }
 
@@ -100,7 +107,7 @@ impl Voted {
 
     /// True if it has copied batches, which should then be saved at once.
     pub fn tend(&mut self, now: Instant) -> bool {
-        let is_due = self.relied.first().is_some_and(|it| now >= it.1 + LONGEST_RELIANCE);
+        let is_due = self.relied.iter().any(|it| now >= it.1);
         if is_due {
             self.copy_from_log(now);
         }
@@ -123,7 +130,7 @@ impl Voted {
                 self.store.remove(REFERENCES, &name);
             } else {
                 self.store.put(REFERENCES, &name, &encode(&(span, lacking)));
-                self.relied.push((name, now));
+                self.relied.push((name, now + RELIANCE));
             }
         }
     }

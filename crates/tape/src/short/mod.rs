@@ -178,6 +178,9 @@ impl Guess {
 
     /// Looks for a report's late rows among those that its writer has `named_before`, which are in rising order.
     pub fn recall(&mut self, named_before: &[Row]) {
+        if named_before.is_empty() {
+            return;
+        }
         self.lacking.retain(|&(at, name)| {
             let RowName::Printed { publisher, salt, print } = name else { return true };
             let own = named_before[named_before.partition_point(|it| it.publisher < publisher)..].iter();

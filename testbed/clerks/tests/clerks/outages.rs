@@ -238,3 +238,20 @@ fn the_tape_keeps_up_though_every_sync_takes_a_second_and_a_half() {
     venue.run(150_000);
     assert_eq!(venue.untaped(venue.now - 45_000), 0);
 }
+
+/// 199.2. A new epoch would stop the tape for a second, and copies of the backlog would take a fifth of a clerk's time.
+#[test]
+fn a_quorum_that_returns_works_off_its_backlog_in_the_old_epoch_and_copies_little_of_it() {
+    let mut venue = running(61, 7, 7);
+    venue.orders_per_s = 3000.0;
+    let epoch = venue.status(0).unwrap().epoch;
+    (4..7).for_each(|at| venue.cut_power(at));
+    venue.run(6000);
+    let before = venue.hosts[0].disk.written();
+    (4..7).for_each(|at| venue.start(at));
+    assert_live(&mut venue, 3000);
+    let written = venue.hosts[0].disk.written() - before;
+    venue.run(2000);
+    assert_eq!(venue.status(0).unwrap().epoch, epoch);
+    assert!(written < 1_500_000, "{written} bytes");
+}

@@ -1,0 +1,18 @@
+# 199.2: A quorum that returns ends its epoch for nothing, and copies its whole backlog
+
+A model found both in traces and profiles of `sim tape --scenario quorum-returns --charge 3`.
+
+**How it showed.** The tape began to move 1.5 s after the return, stood still for another second, and then gained slowly.
+
+**Causes.**
+
+1. Clerks that have just started ask for a new epoch, and the others' reports wish for it. Within a second the new clerks vote in the old epoch, since the tape needs them. But the reports are signed, so the epoch ended when the tape came to their slot.
+2. A clerk copies into its file each batch that is over 5 s old, which is all of a backlog. That took a fifth of its time.
+
+**Fix.** While the tape is over 2.5 s behind, a clerk wishes for a new epoch only for one that has waited that long. A reference to the node's log was made to batches of up to 5 s, and kept for 5 s. In a backlog it is now made up to 8 s and kept for 2 s, so the log is relied on for no older batch than before.
+
+My first fix went by when the tape had last moved. It failed, because the proposals that were in flight at the outage become final at the return.
+
+**What it costs.** A clerk that needs a new epoch waits 2.5 s longer for it while the tape is behind.
+
+**Test.** `a_quorum_that_returns_works_off_its_backlog_in_the_old_epoch_and_copies_little_of_it` fails without either half. The clerk then writes 4.0 MB.
