@@ -18,4 +18,6 @@ Only the chosen option was built. The other figures are arithmetic.
 
 No rule without a new wire can be right in every case. The 600 members who may collude can fill an honest report to its limit with real batches, and a false clerk can sign the same report. What is left is [199.1](bugs/199.1-many-members-stuff-a-witness.md).
 
+Leaving out a report also mutes its clerk on the slot of the block, if that is a later one. So a leader keeps an early report whose successor a row needs.
+
 The rule on a report's size went too. A row that a third name counts, and its batch is real, so it is carried sooner or later anyway.

@@ -7,7 +7,7 @@
 use std::cmp::Reverse;
 
 use crate::bundle::count;
-use crate::slot::STUCK;
+use crate::slot::{STUCK, Slot};
 use crate::{Bench, Bundle, Report, Row, Sighting};
 
 /// A report is stuffed if it has so many more lone rows than twice the median.
@@ -19,8 +19,15 @@ const MOST_LONE_ROWS: usize = 4096;
 type Seated<'a> = (usize, &'a Report);
 
 /// None if there is no quorum without a stuffed report that no order needs, unless the leader `is_pressed`.
-pub(crate) fn choose(bench: &Bench, mut reports: Vec<Seated<'_>>, is_pressed: bool) -> Option<Bundle> {
+/// `report_on` gives a seat's report on a later slot.
+pub(crate) fn choose<'a>(
+    bench: &Bench,
+    mut reports: Vec<Seated<'a>>,
+    report_on: impl Fn(usize, Slot) -> Option<&'a Report>,
+    is_pressed: bool,
+) -> Option<Bundle> {
     reports.get(bench.quorum() - 1)?;
+    let all = reports.clone();
     reports.sort_by_key(|it| it.1.sighting.slot);
     let by_slot = reports.chunk_by(|a, b| a.1.sighting.slot == b.1.sighting.slot);
     let lone = Vec::from_iter(by_slot.flat_map(|it| lone_rows(bench, it)));
@@ -36,6 +43,7 @@ pub(crate) fn choose(bench: &Bench, mut reports: Vec<Seated<'_>>, is_pressed: bo
     }
     reports.extend(spare.into_iter().take(lacking));
     drop_brakes(bench, &mut reports);
+    reports.extend(step(bench, &reports, all, report_on));
     reports.sort_by_key(|it| it.0);
     Some(Bundle::of(&reports).without_spare_reports(bench))
 }
@@ -61,6 +69,40 @@ fn shared<'a>(rows: &'a [Row], counted: &[(&Row, usize)]) -> impl Iterator<Item 
     })
 }
 
+/// The rows that are not on time by `reports`, and would be with the `others`, and how many votes each lacks.
+fn needy<'a>(
+    bench: &Bench,
+    reports: &[Seated<'_>],
+    others: impl Iterator<Item = &'a Report>,
+) -> Vec<(&'a Row, usize)> {
+    let plain = count(reports.iter().map(|it| &it.1.sighting.on_time[..]));
+    let mut needy = count(others.map(|it| &it.sighting.on_time[..]));
+    needy.retain_mut(|(row, votes)| {
+        let had = plain.binary_search_by_key(row, |it| it.0).map_or(0, |at| plain[at].1);
+        let lacked = bench.third().saturating_sub(had);
+        (1..=std::mem::replace(votes, lacked)).contains(&lacked)
+    });
+    needy
+}
+
+/// A clerk whose report on an early slot is left out has no word on the later slot of the `chosen` either. If a row needs
+/// that word, this is one of `all` that ends the block sooner.
+fn step<'a>(
+    bench: &Bench,
+    chosen: &[Seated<'a>],
+    all: Vec<Seated<'a>>,
+    report_on: impl Fn(usize, Slot) -> Option<&'a Report>,
+) -> Option<Seated<'a>> {
+    let slot = chosen.iter().map(|it| it.1.sighting.slot).min()?;
+    let early =
+        all.into_iter().filter(|it| it.1.sighting.slot < slot && it.1.sighting.rows() <= MOST_LONE_ROWS);
+    let muted = Some(Vec::from_iter(early.filter_map(|it| Some((it, report_on(it.0, slot)?)))))
+        .filter(|it| !it.is_empty())?;
+    let needy = needy(bench, chosen, muted.iter().map(|it| it.1));
+    let needed = muted.into_iter().filter(|it| shared(&it.1.sighting.on_time, &needy).next().is_some());
+    needed.map(|it| it.0).min_by_key(|it| it.1.sighting.rows())
+}
+
 /// Adds the `stuffed` reports without which a row would not be on time, and returns the others. They come with their lone
 /// rows, the fewest first.
 fn add_witnesses<'a>(
@@ -71,18 +113,10 @@ fn add_witnesses<'a>(
     if stuffed.is_empty() {
         return Vec::new();
     }
-    let on_time = |it: &Seated<'a>| &it.1.sighting.on_time[..];
-    // The rows that lack votes and can get enough, with the number that each lacks.
-    let plain = count(reports.iter().map(on_time));
-    let mut needy = count(stuffed.iter().map(|it| on_time(&it.0)));
-    needy.retain_mut(|(row, votes)| {
-        let had = plain.binary_search_by_key(row, |it| it.0).map_or(0, |at| plain[at].1);
-        let lacked = bench.third().saturating_sub(had);
-        (1..=std::mem::replace(votes, lacked)).contains(&lacked)
-    });
+    let mut needy = needy(bench, reports, stuffed.iter().map(|it| it.0.1));
     let (mut carried, mut spare) = (Vec::<&Row>::new(), Vec::new());
     for (report, mut lone) in stuffed {
-        let helped = Vec::from_iter(shared(on_time(&report), &needy));
+        let helped = Vec::from_iter(shared(&report.1.sighting.on_time, &needy));
         lone.retain(|it| !helped.is_empty() && carried.binary_search(it).is_err());
         if helped.is_empty() || carried.len() + lone.len() > MOST_LONE_ROWS {
             spare.push(report);

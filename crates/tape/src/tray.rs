@@ -144,15 +144,17 @@ impl Tray {
         is_pressed: bool,
     ) -> Vec<Bundle> {
         let (mut bundles, mut rows) = (Vec::new(), 0);
+        let series = |at: usize| match bench.seats()[at].id {
+            id if id == me => Some(own),
+            id => self.0.get(&id),
+        };
+        let report_on = |at, slot| series(at)?.reports.get(&slot);
         while bundles.len() < most.min(MOST_BLOCKS) && rows < FULL_ROWS {
             let staying = bench.seats().iter().enumerate().filter(|it| !it.1.has_left());
-            let covering = staying.clone().filter_map(|(at, seat)| {
-                let series = if seat.id == me { own } else { self.0.get(&seat.id)? };
-                Some((at, series.covering(first)?))
-            });
+            let covering = staying.clone().filter_map(|(at, _)| Some((at, series(at)?.covering(first)?)));
             let covering = Vec::from_iter(covering);
             let has_all = covering.len() == staying.count();
-            let Some(bundle) = choose(bench, covering, is_pressed || has_all) else { break };
+            let Some(bundle) = choose(bench, covering, report_on, is_pressed || has_all) else { break };
             (first, rows) = (bundle.slot().saturating_add(1), rows + bundle.rows.len());
             bundles.push(bundle);
         }
