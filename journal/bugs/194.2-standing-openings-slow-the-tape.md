@@ -19,4 +19,6 @@ With three, and fairly quiet cores, an honest order's median confirmation took 0
 
 The walk that this replaces gave up after 64 orphans that found no parent, so a publisher's strays could also keep its own true batches from being named.
 
+With three false members, a clerk's thread of a debug build then took 22% of a core, and 24% in the control. The median confirmation took 0.09 s in both. That is one run of each.
+
 **Test.** `a_batch_finds_its_parent_behind_any_number_of_orphans` fails without the fix.
