@@ -1,11 +1,13 @@
 //! The core on which the process's most urgent thread last ran, which its other threads leave to it.
 //!
 //! Linux expects a waker to sleep soon. On a virtual machine, whose halted cores look taken, it often runs a woken thread
-//! on its waker's core, and each then waits there for the other's whole turn. The seated thread is not pinned, so the kernel
-//! can still move it away from another process. It then moves the enrolled threads off its new core, before it wakes any.
-//! See journal/the-seat.md.
+//! on a core that is at work, and each then waits there for the other's whole turn. So the seated thread holds on to its
+//! core. Once it has had to wait there, it lets go for a while, so that the kernel can move it away from another process.
+//! It then moves the enrolled threads off its new core, before it wakes any. See journal/the-seat.md.
 
+use std::fs::File;
 use std::io;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::{Mutex, MutexGuard};
 use std::thread::JoinHandle;
@@ -23,17 +25,26 @@ const CLEARING_ONE_PART_IN: u32 = 100;
 const SAVED_UP: Duration = Duration::from_millis(200);
 /// So many cores, besides the seat, are never given to one thread.
 const SHARED_CORES: usize = 2;
+/// So often the seated thread asks the kernel how long it has waited for its core.
+const REVIEW_EVERY: Duration = Duration::from_millis(100);
+/// It lets go of a core for which it has waited for more than one part in so many of the time.
+const WAITING_ONE_PART_IN: u32 = 50;
+/// It stays free for twice as long each time, up to this, so it seldom holds a core on a machine that has none to spare.
+const LONGEST_FREEDOM: Duration = Duration::from_secs(60);
 
 struct Room {
     /// The seated thread and its core.
     seat: Option<(Pid, usize)>,
+    /// While it holds on to that core: all that it may use.
+    held_from: Option<CpuSet>,
     /// Each leaves before it ends, since another process may then be given its id.
     enrolled: Vec<Pid>,
     /// Those of them that [keep apart](keep_apart), each with its core.
     apart: Vec<(Pid, usize)>,
 }
 
-static ROOM: Mutex<Room> = Mutex::new(Room { seat: None, enrolled: Vec::new(), apart: Vec::new() });
+static ROOM: Mutex<Room> =
+    Mutex::new(Room { seat: None, held_from: None, enrolled: Vec::new(), apart: Vec::new() });
 
 fn room() -> MutexGuard<'static, Room> {
     ROOM.lock().expect("no thread panics with the lock")
@@ -44,16 +55,42 @@ fn room() -> MutexGuard<'static, Room> {
 pub struct Seat {
     cleared: Option<usize>,
     rested_at: Instant,
+    /// The kernel's account of the thread.
+    account: Option<File>,
+    /// The last review, and how long the thread had waited by then.
+    reviewed: (Instant, Duration),
+    hold: Hold,
+}
+
+/// When to hold on to a core.
+#[derive(Debug, Default)]
+struct Hold {
+    free_until: Instant,
+    freedom: Duration,
+}
+
+impl Hold {
+    /// The thread has `waited` for a core, in the `span` before `now`.
+    fn is_wanted(&mut self, now: Instant, span: Duration, waited: Duration, is_holding: bool) -> bool {
+        if is_holding && waited * WAITING_ONE_PART_IN > span {
+            self.freedom = (2 * self.freedom).clamp(REVIEW_EVERY, LONGEST_FREEDOM);
+            self.free_until = now + self.freedom;
+        } else if is_holding {
+            self.freedom -= self.freedom / 8;
+        }
+        now >= self.free_until
+    }
 }
 
 impl Seat {
-    /// Call it after each sleep. It makes no system call unless the thread has moved, and waits for no lock.
+    /// Call it after each sleep. It seldom makes a system call unless the thread has moved, and waits for no lock.
     pub fn keep(&mut self, now: Instant) {
         let Ok(core) = sched_getcpu() else { return };
         if self.cleared != Some(core)
             && now + SAVED_UP >= self.rested_at
             && let Ok(mut room) = ROOM.try_lock()
         {
+            room.let_go();
             room.seat = Some((gettid(), core));
             if let Some(place) = room.apart.iter().position(|it| it.1 == core) {
                 let (thread, _) = room.apart.swap_remove(place);
@@ -62,20 +99,68 @@ impl Seat {
             self.cleared = room.clear(room.enrolled.iter().copied()).map(|()| core);
             self.rested_at = self.rested_at.max(now) + (clock::mono() - now) * CLEARING_ONE_PART_IN;
         }
+        if now >= self.reviewed.0 + REVIEW_EVERY {
+            self.review(now, core);
+        }
+    }
+
+    /// Where the kernel keeps no account, the thread never holds on.
+    fn review(&mut self, now: Instant, core: usize) -> Option<()> {
+        let mut room = ROOM.try_lock().ok()?;
+        let (then, before) = self.reviewed;
+        self.reviewed.0 = now;
+        self.reviewed.1 = self.waited()?;
+        let waited = self.reviewed.1.saturating_sub(before);
+        if !self.hold.is_wanted(now, now - then, waited, room.held_from.is_some()) {
+            room.let_go()
+        } else if self.cleared == Some(core) && room.held_from.is_none() {
+            room.hold()
+        } else {
+            None
+        }
+    }
+
+    fn waited(&mut self) -> Option<Duration> {
+        self.account = self.account.take().or_else(|| File::open("/proc/thread-self/schedstat").ok());
+        let mut text = [0; 64];
+        let length = self.account.as_ref()?.read_at(&mut text, 0).ok()?;
+        let mut figures = str::from_utf8(&text[..length]).ok()?.split_whitespace().map(str::parse);
+        figures.next()?.ok().filter(|&ran_ns| ran_ns > 0)?;
+        figures.next()?.ok().map(Duration::from_nanos)
     }
 }
 
 impl Drop for Seat {
     fn drop(&mut self) {
-        room().seat = None;
+        let mut room = room();
+        room.let_go();
+        room.seat = None;
     }
 }
 
 impl Room {
+    /// The cores that the seated thread may use. If somebody else has placed it since it took hold, that stands.
+    fn all_cores(&self) -> Option<CpuSet> {
+        let (seated, core) = self.seat?;
+        let its = sched_getaffinity(seated).ok()?;
+        Some(self.held_from.filter(|_| Some(its) == only(core)).unwrap_or(its))
+    }
+
+    fn hold(&mut self) -> Option<()> {
+        let ((seated, core), all) = (self.seat?, self.all_cores()?);
+        all.is_set(core).ok().filter(|&it| it)?;
+        sched_setaffinity(seated, &only(core)?).ok().map(|()| self.held_from = Some(all))
+    }
+
+    fn let_go(&mut self) -> Option<()> {
+        let all = self.held_from.and_then(|_| self.all_cores())?;
+        self.held_from = None;
+        sched_setaffinity(self.seat?.0, &all).ok()
+    }
+
     /// Gives `thread` a core that neither the seated thread has nor another that keeps apart, or else all but the seat.
     fn set_apart(&mut self, thread: Pid) -> Option<()> {
-        let (seated, seat) = self.seat?;
-        let mut others = sched_getaffinity(seated).ok()?;
+        let ((_, seat), mut others) = (self.seat?, self.all_cores()?);
         others.unset(seat).ok()?;
         let free = Vec::from_iter(cores_of(&others).filter(|&core| self.apart.iter().all(|it| it.1 != core)));
         if free.len() > SHARED_CORES {
@@ -91,9 +176,10 @@ impl Room {
     /// Confines `threads` to the seated one's other cores. None if it has no other.
     fn clear(&self, threads: impl Iterator<Item = Pid>) -> Option<()> {
         let (seated, core) = self.seat?;
-        let all = sched_getaffinity(seated).ok()?;
+        let all = self.all_cores()?;
         let (cores, mut others) = (Vec::from_iter(cores_of(&all)), all);
         cores.get(1).and_then(|_| others.unset(core).ok())?;
+        let inherited = self.held_from.and(only(core));
         // A thread that somebody else has placed stays where it is.
         let is_ours = |its: CpuSet| {
             let mut whole = its;
@@ -101,7 +187,9 @@ impl Room {
             lacking.map(|&core| whole.set(core)).count() <= 1 && whole == all
         };
         for thread in threads.filter(|&it| it != seated) {
-            if sched_getaffinity(thread).is_ok_and(|its| its != others && is_ours(its)) {
+            if sched_getaffinity(thread)
+                .is_ok_and(|its| its != others && (is_ours(its) || Some(its) == inherited))
+            {
                 let _ = sched_setaffinity(thread, &others);
             }
         }
@@ -144,6 +232,10 @@ pub fn spawn<T: Send + 'static>(
     name: impl Into<String>,
     work: impl FnOnce() -> T + Send + 'static,
 ) -> io::Result<JoinHandle<T>> {
+    // It would begin on its parent's one core, and wait there. The next review takes hold again.
+    if let Some(mut room) = Some(room()).filter(|it| it.seat.is_some_and(|(seated, _)| seated == gettid())) {
+        room.let_go();
+    }
     std::thread::Builder::new().name(name.into()).spawn(|| {
         enrol();
         work()
@@ -164,6 +256,11 @@ fn own_id(folder: &Path) -> Option<Pid> {
     let status = std::fs::read_to_string(folder.join("status")).ok()?;
     let id = status.lines().find_map(|it| it.strip_prefix("NSpid:"))?.split_whitespace().last()?;
     id.parse().ok().map(Pid::from_raw)
+}
+
+fn only(core: usize) -> Option<CpuSet> {
+    let mut set = CpuSet::new();
+    set.set(core).ok().map(|()| set)
 }
 
 fn cores_of(set: &CpuSet) -> impl Iterator<Item = usize> {
@@ -206,6 +303,7 @@ mod tests {
                 seat.keep(clock::mono());
             }
         };
+        seat.hold.free_until = Instant::NEVER;
         let (enrolled, other, pinned) = (start(true), start(false), start(true));
         place(pinned.0, &all[..1]);
         for &core in &all {
@@ -229,6 +327,42 @@ mod tests {
         drop(enrolled.1);
         enrolled.2.join().unwrap();
         assert!(!room().enrolled.contains(&enrolled.0));
+
+        seat = Seat::default();
+        let take_hold = |seat: &mut Seat| {
+            while room().held_from.is_none() && all.len() > 1 {
+                (seat.reviewed.0, seat.rested_at) = Default::default();
+                seat.keep(clock::mono());
+            }
+            room().seat.unwrap().1
+        };
+        seat.keep(clock::mono());
+        let core = take_hold(&mut seat);
+        let child = start(false);
+        sweep();
+        assert_eq!((cores(me), cores(child.0)), (vec![core], without(core)));
+        assert_eq!((cores(start(true).0), cores(me)), (without(core), all.clone()));
+
+        let core = take_hold(&mut seat);
+        place(me, &without(core));
+        drop(seat);
+        assert_eq!(cores(me), without(core), "an operator's choice stands");
+    }
+
+    #[test]
+    fn a_core_that_must_be_shared_is_seldom_held_and_a_clear_one_nearly_always() {
+        let held_share = |waits: fn(u32) -> bool| {
+            let (mut hold, mut is_holding) = (Hold::default(), false);
+            let held = (0..6000).filter(|&review| {
+                let waited = REVIEW_EVERY / if waits(review) { 10 } else { 1000 };
+                let now = Instant::ZERO + REVIEW_EVERY * review;
+                is_holding = hold.is_wanted(now, REVIEW_EVERY, waited, is_holding);
+                is_holding
+            });
+            held.count() as f64 / 6000.0
+        };
+        assert!(held_share(|_| true) < 0.005);
+        assert!(held_share(|review| review % 50 == 0) > 0.95);
     }
 
     #[test]
