@@ -12,6 +12,7 @@ use evencast_sys::host::{Request, Signals, clock, seat, unresolved_neighbours, w
 use evencast_types::{Instant, Member, NodeId, PublicKey};
 
 use crate::config_watch::ConfigWatch;
+use crate::heap;
 use crate::horizon::Horizon;
 use crate::links::Links;
 use crate::post::fleet_watch::FleetWatch;
@@ -52,6 +53,7 @@ impl Chores {
     /// Returns when a signal asks the node to stop, or the core thread has ended.
     pub fn run(&mut self) -> anyhow::Result<()> {
         seat::enrol();
+        heap::leave_purges_to_caller();
         let mut next_round = clock::mono() + ROUND;
         self.follow_chain();
         self.look_up_routes();
@@ -99,6 +101,7 @@ impl Chores {
                 self.links.iter_mut().for_each(Links::close_stuck_queues);
                 self.set_dead_hosts_aside();
                 seat::sweep();
+                heap::purge();
                 self.check_uplinks();
                 next_round = clock::mono() + ROUND;
             }

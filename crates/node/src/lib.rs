@@ -21,6 +21,7 @@ mod config_watch;
 mod dispatch;
 mod driver;
 mod gate;
+mod heap;
 mod helpers;
 mod horizon;
 mod links;
