@@ -19,6 +19,7 @@ mod siding;
 mod signals;
 mod stamp;
 mod steering;
+pub mod trial;
 pub mod udp;
 mod wait;
 mod xdp;
