@@ -295,11 +295,7 @@ impl Link {
             self.has_news |= connection.hand_over_ahead(&self.shared.tally, &landed);
             Some(connection)
         });
-        if !landed.is_empty() { let last = landed.iter().filter_map(|it| if let Record::Batch { arrived, .. } = it { Some(*arrived) } else { None }).max().unwrap();
-evencast_sys::host::trial::mark(b"writ", ((self.clock)().wall - last).as_nanos() as u32);
-}
         drop(landed);
-evencast_sys::host::trial::mark(b"book", 0);
         for mut connection in served.into_iter().flatten() {
             connection.pass_ahead();
         }

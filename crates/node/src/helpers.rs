@@ -85,8 +85,6 @@ pub struct Helpers {
     names: VecDeque<(NodeId, Sequence)>,
     /// How many of those are from the group before.
     overdue: usize,
-    /// The core thread is in a burst, so a helper that is woken now will find more to do.
-    pub is_pressed: bool,
 }
 
 impl Helpers {
@@ -94,7 +92,7 @@ impl Helpers {
     pub fn new(most: usize, port: Option<Arc<Port>>) -> Self {
         let (waiting, sleepers) = (ArrayQueue::new(MOST_WAITING), ArrayQueue::new(most.max(1)));
         let bench = Arc::new(Bench { port, waiting, sleepers, is_closed: false.into() });
-        Self { bench, most, helpers: Vec::new(), tasks: VecDeque::new(), names: VecDeque::new(), overdue: 0, is_pressed: false }
+        Self { bench, most, helpers: Vec::new(), tasks: VecDeque::new(), names: VecDeque::new(), overdue: 0 }
     }
 
     /// While this holds, call [`Self::end_group`] again, whether or not more datagrams have come.
@@ -110,8 +108,7 @@ impl Helpers {
             && self.bench.waiting.push(Arc::clone(&task)).is_ok();
         self.tasks.push_back((task, is_shared));
         self.names.push_back(name);
-        let (waiting, awake) = (self.bench.waiting.len(), self.awake());
-        if waiting > WORTH_WAKING + WORTH_ANOTHER * awake || (self.is_pressed && awake == 0 && waiting > 1) {
+        if self.bench.waiting.len() > WORTH_WAKING + WORTH_ANOTHER * self.awake() {
             self.wake();
         }
     }

@@ -66,7 +66,6 @@ pub use tuning::SPIN;
 /// it from the main thread before any other has started.
 pub fn run(config_file: &Path, parts: Parts) -> anyhow::Result<()> {
     prepare_process();
-    evencast_sys::host::trial::start();
     let launch = evencast_sys::host::Launch::note();
     let (driver, mut chores) = start::assemble(config_file, parts)?;
     supervise(&mut chores, || driver.run())?;

@@ -147,7 +147,7 @@ impl Outbox {
             self.owed.clear();
         }
         let is_owed = |(to, _): &(SocketAddrV4, usize)| self.owed.get(to).is_some_and(|&given| given > done);
-        let most = if parcel.has_notice { MOST_INLINE_WITH_NOTICE } else { evencast_sys::t!("T_INLINE", MOST_INLINE as u64) as usize };
+        let most = if parcel.has_notice { MOST_INLINE_WITH_NOTICE } else { MOST_INLINE };
         let is_inline = parcel.labels.len() <= most && !parcel.labels.iter().any(is_owed);
         if !is_inline && self.courier.is_none() {
             self.courier = Courier::start(socket, Arc::clone(&self.progress)).ok();

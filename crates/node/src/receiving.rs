@@ -35,10 +35,6 @@ const OTHERS_PER_TURN: usize = 8;
 const WORTH_A_READER: usize = 16;
 /// A helper that has been at one read for longer has stalled, and the core thread reads past it.
 const PATIENCE: Duration = Duration::from_micros(400);
-/// A look at the socket that takes less has found something there.
-const SHORTEST_SLEEP: Duration = Duration::from_micros(10);
-/// A thread that has had no pause for so long is in a burst.
-const PRESSED_AFTER: Duration = Duration::from_micros(300);
 
 type Core = evencast_proto::Core<Production, Log>;
 type Turn<'a> = SmallVec<[(Arrived, &'a mut [u8]); 8]>;
@@ -58,8 +54,6 @@ pub struct Receiving {
     is_dry: bool,
     invitation: Invitation,
     emptied: Instant,
-    /// When the thread last had nothing to do.
-    idle_at: Instant,
     /// Datagrams, their bytes, and reads that failed.
     counts: [u64; 3],
 }
@@ -90,7 +84,6 @@ impl Receiving {
             is_dry: true,
             invitation: Invitation::None,
             emptied: clock::mono(),
-            idle_at: clock::mono(),
             counts: [0; 3],
         }
     }
@@ -110,10 +103,6 @@ impl Receiving {
 
     /// After a sleep that `began` then. The kernel has said whether the socket `has_any`.
     pub fn read_if(&mut self, has_any: bool, began: Instant) {
-        let now = clock::mono();
-        if now > began + SHORTEST_SLEEP {
-            self.idle_at = now;
-        }
         if has_any {
             self.read(began);
         } else {
@@ -140,9 +129,6 @@ impl Receiving {
             *count += more;
         }
         (self.taken, self.is_dry) = ((0, 0), read == 0);
-        if self.is_dry {
-            self.idle_at = began;
-        }
         if self.unread().len() >= WORTH_A_READER
             && self.checks.helpers.wake_a_reader()
             && std::mem::replace(&mut self.invitation, Invitation::Open) != Invitation::Open
@@ -180,14 +166,12 @@ impl Receiving {
         let turn: Turn<'_> = if core.has_queued() || self.has_backlog(now) {
             self.queue_all(core, now);
             relays.take(core);
-evencast_sys::host::trial::mark(b"queu", 0);
             queued = take_queued(core);
             queued.iter_mut().map(|(arrived, bytes)| (*arrived, &mut bytes[..])).collect()
         } else {
             take(&mut self.parcel, &mut self.taken, DATAGRAMS_PER_TURN).collect()
         };
         let waited = now - turn.iter().map(|(arrived, _)| arrived.mono).fold(now, Instant::min);
-        self.checks.helpers.is_pressed = now > self.idle_at + PRESSED_AFTER;
         self.checks.take_in(turn, core, link, clocks);
         self.port.set_keyring(core.keyring());
         waited
@@ -196,7 +180,7 @@ evencast_sys::host::trial::mark(b"queu", 0);
     fn has_backlog(&self, now: Instant) -> bool {
         let unread = self.unread();
         let is_late =
-            |(first, _): &(Arrived, _)| now - first.mono > SHORT_BACKLOG * evencast_sys::t!("T_BACK", 1) as u32 || self.parcel.lacks_stamps;
+            |(first, _): &(Arrived, _)| now - first.mono > SHORT_BACKLOG || self.parcel.lacks_stamps;
         (self.parcel.has_more || unread.len() >= DATAGRAMS_PER_TURN) && unread.first().is_some_and(is_late)
             || unread.iter().filter(|(arrived, _)| !arrived.is_part_of_batch()).count() >= CROWD
     }
@@ -259,7 +243,7 @@ impl Checks {
         if parts.is_empty() && self.helpers.has_any() {
             self.hand_over(core, link);
         }
-        let group = (evencast_sys::t!("T_DPH", DATAGRAMS_PER_HAND_OVER as u64) as usize).max(parts.len().div_ceil(2));
+        let group = DATAGRAMS_PER_HAND_OVER.max(parts.len().div_ceil(2));
         for group in parts.chunks_mut(group).chain(others.chunks_mut(usize::MAX)) {
             core.read_group_ahead(group.iter().map(|(_, bytes)| &**bytes));
             for (arrived, bytes) in group {
@@ -267,7 +251,6 @@ impl Checks {
                 core.open_datagram(*arrived, bytes, &mut self.unchecked);
                 self.unchecked.drain(..).for_each(|signature| self.helpers.add(signature));
             }
-evencast_sys::host::trial::mark(b"open", 0);
             self.hand_over(core, link);
         }
     }
@@ -275,8 +258,6 @@ evencast_sys::host::trial::mark(b"open", 0);
     fn hand_over(&mut self, core: &mut Core, link: &mut Link) {
         let mut landing = core.landing();
         self.helpers.end_group(|signature| landing.take(signature));
-evencast_sys::host::trial::mark(b"chek", 0);
         link.hand_over(landing);
-evencast_sys::host::trial::mark(b"flsh", 0);
     }
 }

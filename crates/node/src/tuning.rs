@@ -45,7 +45,7 @@ pub fn plan(config: &SenderConfig, peers: usize, on_link: bool) -> Plan {
 
 /// The sending threads say how large the venue is, and how many cores the node may use.
 pub fn helpers(plan: &Plan) -> usize {
-    (plan.costs.threads as usize / 2).min(evencast_sys::t!("T_HELP", MOST_HELPERS as u64) as usize)
+    (plan.costs.threads as usize / 2).min(MOST_HELPERS)
 }
 
 /// Whether the node's other threads keep off the core thread's core. With few cores, the senders need that one too.

@@ -219,7 +219,6 @@ impl Connection {
         let Some(subscription) = &mut self.subscription.here else { return false };
         let now = Instant::now();
         let is_done = subscription.feed(&mut self.wire, now, tally).is_ok() && subscription.is_caught_up();
-evencast_sys::host::trial::mark(b"enc ", 0);
         self.write(now).is_err() || !is_done || self.has_output()
     }
 

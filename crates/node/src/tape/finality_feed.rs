@@ -12,7 +12,7 @@ use evencast_tape::Ledger;
 use evencast_types::{NodeId, Sequence, WallTime};
 
 /// The core takes no more than this between two looks at its socket.
-fn links_per_turn() -> usize { evencast_sys::t!("T_LINKS", 128) as usize }
+const LINKS_PER_TURN: usize = 128;
 /// A core that is further behind is told from the archive's files.
 const MOST_APPENDED: usize = 16;
 
@@ -121,13 +121,13 @@ impl FinalityFeed {
     }
 
     pub fn queue(&mut self, mut news: Final) {
-        let whole_turns = news.links.len().saturating_sub(1) / links_per_turn();
+        let whole_turns = news.links.len().saturating_sub(1) / LINKS_PER_TURN;
         let mut links = std::mem::take(&mut news.links).into_iter();
         let mut seams = std::mem::take(&mut news.seams);
         let mut turn = || Final {
             roster: news.roster,
             blocks: news.blocks,
-            links: links.by_ref().take(links_per_turn()).collect(),
+            links: links.by_ref().take(LINKS_PER_TURN).collect(),
             seams: std::mem::take(&mut seams),
             closed: Vec::new(),
         };

@@ -19,7 +19,6 @@ mod siding;
 mod signals;
 mod stamp;
 mod steering;
-pub mod trial;
 pub mod udp;
 mod wait;
 mod xdp;

@@ -99,7 +99,7 @@ impl Seat {
             self.cleared = room.clear(room.enrolled.iter().copied()).map(|()| core);
             self.rested_at = self.rested_at.max(now) + (clock::mono() - now) * CLEARING_ONE_PART_IN;
         }
-        if now >= self.reviewed.0 + REVIEW_EVERY && crate::t!("T_PIN", 1) == 1 {
+        if now >= self.reviewed.0 + REVIEW_EVERY {
             self.review(now, core);
         }
     }
