@@ -38,8 +38,6 @@ Each is one run, or two, beside the 156-167 / 605-720 of the same build without 
 | The same after 150 us, with short turns, the purges and the quarters | 152 / 558 | 0.93 | Worth three more runs |
 | No helpers, before the thread held on | 171 / 5,370 | 0.89 | A burst needs them |
 
-TRIALS
-
 ## Where the time goes
 The trial's core thread stamped the end of each step, and each order's wait was split by those stamps. These are microseconds.
 
@@ -65,5 +63,3 @@ The trial's core thread stamped the end of each step, and each order's wait was 
 - **The write.** It takes 25 us, against 3 on a Unix socket to a client that spins, so it is the kernel's TCP and its waking of the client. A client that polled during a burst would save most of that, but on its own core's account, so I did not build it.
 - **0.7 cores.** The core thread and the senders alone take 0.76 on this processor. Only fewer wake-ups and writes would mend that, which means instants on a common grid.
 - **150,000 batches a second.** Before the grouped checks, the core thread was full there, at 1.6 / 11.8 ms. A batch took 2.0 us to open, 1.3 to book, 1.0 to check, 0.9 to write and 0.5 to encode.
-
-FINAL
