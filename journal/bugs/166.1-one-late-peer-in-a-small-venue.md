@@ -1,8 +1,23 @@
-# 166.1: A small venue under attack has a late peer at the full rate (open, no test in CI)
+# 166.1: A small venue has a late peer at the full rate
 
-**How it shows.** `bench/figures.py run size-100` simulates 100 listed nodes at 20,000 orders/s, under `host-only` without queues at senders. On seed 9511 the head start at p99 was 40 ms at 30f50dcf, and 22 ms at 1f1977c3. On seed 9512 it was 4.8 ms at 30f50dcf, and on seed 9501 it was 4.2 ms at 1f1977c3. The early side stayed under 0.14 ms at p99.
+**How it showed.** `bench/figures.py run size-100` simulates 100 listed nodes at 20,000 orders/s, under `host-only` without queues at senders. A model found a head start of 4 to 40 ms at p99 there, with an early side under 0.14 ms.
 
-**Cause.** It was not traced. The report puts 95% of the mean down to lost and queued copies, and among 85 honest peers the latest one sets the measure. The rise between the commits may come from [rarer digests](../fewer-datagrams.md).
+**Cause.** Neither the attack nor the digests. Among 100 nodes the latest peer sets the measure, so copies go twice, but that rule counted datagrams: it stopped at 128 for the whole burst. Any batch of two datagrams or more went once, and a body had no shard to spare. With one datagram in 10,000 lost, a few in a hundred of a busy publisher's batches needed repair at some peer.
 
-## State
-Open. A run takes a minute, which is too long for CI.
+**Fix.** With up to 128 peers, a copy that is no larger than the largest order goes twice. A larger one goes as a body with a spare shard, and its key twice. A node that is behind still sends everything once.
+
+| Simulated head start at p99, on seeds 9511 and 19811 | That venue, for 2 s | 50 nodes, lone orders of 3 to 4 KB, 0.05% loss |
+|---|---|---|
+| Before | 40.6 and 4.8 ms | 24 and 28 ms |
+| Digests every 8 ms, as before [they were slowed](../fewer-datagrams.md) | 40.9 and 4.4 ms | 13 and 14 ms |
+| Only the spare shard | 1.0 and 4.9 ms | 24 and 28 ms |
+| Every direct copy twice, and the spare shard | 0.36 and 1.2 ms | 0.26 and 0.27 ms |
+| The same, with a body from four datagrams on | 0.35 and 0.89 ms | 0.24 and 0.26 ms |
+
+The fix lies between the last two rows, so that a lone order still shows its size to nobody early. The slower digests had been the guess. They double the wait for a lone batch that is lost, but do not set the first venue's figure.
+
+**On real daemons.** 28 of them sent lone orders of 4,096 bytes, with 0.05% loss, on a machine that was too busy for any timing to count. Before, 24 to 39 copies needed repair in each of three runs, of 10,000 to 13,000. With the last row's rule it was 1 of 15,600 in one run, and 19 and 24 in two others. In those two the daemons handed orders over far later, so most likely they were behind, and sent once. No quiet run was made.
+
+**What it costs.** In such a venue, a batch of two to five datagrams costs twice as many, and a larger one up to three more for each peer. A batch of one datagram costs what it did.
+
+**Test.** `in_a_small_venue_no_single_lost_datagram_makes_a_peer_late_for_a_large_order`.

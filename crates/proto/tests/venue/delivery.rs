@@ -29,6 +29,22 @@ fn every_order_arrives_once_and_in_sequence_over_a_bad_network() {
 }
 
 #[test]
+fn in_a_small_venue_no_single_lost_datagram_makes_a_peer_late_for_a_large_order() {
+    let mut net = Net::new(50, 8).started();
+    // Of three orders at once, the last two share a batch.
+    for (orders, lost) in
+        [1, 3].into_iter().flat_map(|orders| (0..14).step_by(2).map(move |lost| (orders, lost)))
+    {
+        let sent = std::cell::Cell::new(0);
+        net.passes = Box::new(move |from, to| (from, to) != (0, 7) || sent.replace(sent.get() + 1) != lost);
+        net.publish(0, orders, 4096, Duration::ZERO);
+        net.run(ms(250));
+    }
+    let lags = net.lags(7);
+    assert!(lags.len() == 21 && lags.iter().all(|&lag| lag < ms(1)), "{lags:?}");
+}
+
+#[test]
 fn a_neighbour_repairs_the_last_batch_of_a_publisher_that_died() {
     let mut net = Net::new(14, 3).started();
     net.passes = Box::new(|from, to| (from, to) != (3, 0));
