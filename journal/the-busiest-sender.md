@@ -57,7 +57,7 @@ The benchmark does not price a late shard, and the simulator's sender keeps no o
 | 300 us | 854, 797, 801 | 3 of 13 |
 | 1 ms | 840, 778 | 2 of 2, the same two as with 300 us |
 | As long as its key allows | 845, 775, 775 | **8 of 13** |
-| **The same, but 300 us for large bodies** |  | 3 of 13, and a fourth with 9.5 |
+| **The same, but 300 us for large bodies** | 845, 780, 776 | 3 of 13, and a fourth with 9.5 |
 
 I had taken half of a large body's longer lead for spare time. In a wave it is not: about half as many keys again came before their bodies, and each of those makes a peer ask its group for spares, when relays are already out of their budget. So the shards of a body of 24 parts or more give way to copies for 300 us only.
 
