@@ -45,6 +45,7 @@ mod start;
 pub mod status;
 mod succession;
 mod tape;
+mod trace;
 mod translation;
 mod tuning;
 mod uplinks;

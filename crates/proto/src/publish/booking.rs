@@ -107,6 +107,10 @@ struct Fit {
 }
 
 impl<S: Suite> Booking<S> {
+    pub fn began(&self) -> Instant {
+        self.booked.began
+    }
+
     pub fn run(self) -> (Burst<S>, Booked) {
         self.run_with(None)
     }
@@ -212,7 +216,10 @@ impl<S: Suite> Booking<S> {
         let Dealt { shards, to_relays } = booked.dealer.deal(deal, rng, burst);
         // The more there is to lay out, the later the first of it can leave.
         let (from, per_relay) = match clock {
-            Some(clock) => (clock() + (margin(audience) - MARGIN), FITTING_PER_RELAY),
+            Some(clock) => (
+                clock() + (margin(audience) - MARGIN),
+                FITTING_PER_RELAY * crate::knob!("T_FIT", 150) as u32 / 150,
+            ),
             None => (booked.laid_out, BOOKING_PER_RELAY),
         };
         booked.laid_out =
