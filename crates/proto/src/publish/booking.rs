@@ -161,6 +161,9 @@ impl<S: Suite> Booking<S> {
             let by_key =
                 if ideal.departure.slack_us > 0 { ideal.departure.latest() + moved } else { shard.at };
             shard.set_latest(by_key.max(shard.at + BODY_GRACE));
+            if crate::knob!("T_SLACK", 0) > 0 {
+                shard.slack_us = crate::knob!("T_SLACK", 0) as u16;
+            }
         }
         let arrival = |(shard, ideal): (&Departure, &DealtShard)| (shard.payload, ideal.arrival(shard.at));
         self.burst.wrappings.wait_for_relays(chosen.shards.iter().zip(&shards).map(arrival));
