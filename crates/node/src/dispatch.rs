@@ -139,20 +139,10 @@ impl Dispatch {
         let (bookings, inbox) = channel::<Booking<Production>>();
         let thread = seat::spawn("evencast-plan", move || {
             clock::ask_for_short_turns();
-            crate::trace::open("plan");
             for booking in inbox {
-                let (began, t0) = (booking.began(), clock::mono());
-                let (burst, booked) = if evencast_proto::knob!("T_CLOCK", 1) == 1 {
-                    booking.run_by(&clock::mono)
-                } else {
-                    booking.run()
-                };
-                let (t1, id, n) = (clock::mono(), burst.id.0.0, burst.departures.len());
-                let first = burst.departures.first().map_or(t1, |it| it.at);
-                crate::trace::note(5, n, id, [began, t0, t1]);
+                let (burst, booked) = booking.run_by(&clock::mono);
                 let _ = tell.send(News::Booked(Box::new(booked)));
                 lock(&outgoing).send(burst);
-                crate::trace::note(6, n, id, [first, t1, clock::mono()]);
                 shared.waker.wake();
             }
         })?;

@@ -45,7 +45,6 @@ mod start;
 pub mod status;
 mod succession;
 mod tape;
-mod trace;
 mod translation;
 mod tuning;
 mod uplinks;

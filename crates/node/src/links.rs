@@ -49,10 +49,7 @@ impl Links {
         let (mut hops, mut steering) = (vec![None; roster.id_limit()], vec![None; roster.id_limit()]);
         for (member, exit) in roster.members().zip(exits) {
             hops[member.id.index()] = exit.hop.map(|hop| (member.address, hop));
-            steering[member.id.index()] = exit
-                .steering
-                .filter(|_| evencast_proto::knob!("T_RAW", 1) < 2)
-                .map(|uplink| (member.address, uplink));
+            steering[member.id.index()] = exit.steering.map(|uplink| (member.address, uplink));
         }
         self.wire.links.store(Arc::new(LinkTable { from: Some(self.from), hops, steering }));
         self.rest_until = clock::mono() + REST;

@@ -32,8 +32,6 @@ pub(crate) struct Shared<S: Suite>(pub Burst<S>);
 pub(crate) struct Sending<S: Suite> {
     pub burst: Arc<Shared<S>>,
     pub departures: VecDeque<Departure>,
-    /// Shards that have given way to timed copies.
-    pub waiting: VecDeque<Departure>,
     pub batch: Option<BatchId>,
     /// Names the burst to the network's luck, alike in twin runs.
     pub key: u64,
@@ -45,13 +43,6 @@ pub(crate) struct Sending<S: Suite> {
     pub first_shard_ns: Option<u64>,
     /// Copies that were lost, and are sent a second time.
     pub lost_once: Vec<Departure>,
-}
-
-fn stalls(world: &World) -> &[crate::costs::Stall] {
-    static MORE: std::sync::LazyLock<[crate::costs::Stall; 1]> = std::sync::LazyLock::new(|| {
-        [crate::costs::Stall { every_ns: 50_000_000, lasts_ns: evencast_proto::knob!("T_STALL", 0) * 1000 }]
-    });
-    if MORE[0].lasts_ns > 0 { &*MORE } else { &world.costs.stalls }
 }
 
 struct Thread {
@@ -79,8 +70,7 @@ pub(crate) struct Sender<S: Suite> {
 
 impl<S: Suite> Sender<S> {
     pub fn new(key: u64, threads: u32) -> Self {
-        let common = (evencast_proto::knob!("T_COMMON", 0) == 1).then_some(key);
-        let thread = |key: u64| Thread { key, free_ns: 0, stalls: Stalls::new(common.unwrap_or(key)) };
+        let thread = |key: u64| Thread { key, free_ns: 0, stalls: Stalls::new(key) };
         Self {
             bursts: Vec::new(),
             due: BinaryHeap::new(),
@@ -142,18 +132,12 @@ impl<S: Suite> Sender<S> {
         };
         let thread = &mut self.threads[index];
         let done_ns = thread.free_ns.max(due_ns) + copy_ns;
-        thread.free_ns = thread.stalls.resume(stalls(world), world.origin_ns, done_ns);
+        thread.free_ns = thread.stalls.resume(&costs.stalls, world.origin_ns, done_ns);
         let handed_ns = thread.free_ns;
         if handed_ns > done_ns {
             self.caught = Some((index, due_ns, costs.in_hand - 1));
         }
         self.pass_link(world, due_ns, handed_ns, bytes)
-    }
-
-    /// When a thread is next free, if all are so far behind at `due_ns` that shards give way.
-    pub fn behind_until(&mut self, world: &World, due_ns: u64) -> Option<u64> {
-        let index = self.first_ready(world, due_ns);
-        Some(self.threads[index].free_ns).filter(|&free_ns| free_ns > due_ns + 2 * SLOT_NS)
     }
 
     fn first_ready(&mut self, world: &World, due_ns: u64) -> usize {
@@ -176,7 +160,7 @@ impl<S: Suite> Sender<S> {
                 thread.free_ns = free_ns + world.costs.cold_time_ns(key);
                 continue;
             }
-            thread.free_ns = thread.stalls.resume(stalls(world), world.origin_ns, free_ns);
+            thread.free_ns = thread.stalls.resume(&world.costs.stalls, world.origin_ns, free_ns);
             if thread.free_ns == free_ns {
                 return index;
             }

@@ -85,7 +85,6 @@ impl<S: Suite> Sender<S> {
         let delay = postpone(&mut burst.departures, given);
         let sending = Sending {
             departures: std::mem::take(&mut burst.departures).into(),
-            waiting: Default::default(),
             batch: signed.map(|(id, _)| id),
             key: first_order.unwrap_or(if burst.id >= BurstId::SHARES {
                 machine.core_ns()
@@ -105,36 +104,17 @@ impl<S: Suite> Sender<S> {
     /// Sends the wave that is due, or returns the burst whose last datagram has left.
     pub fn send_wave(&mut self, wake_ns: u64, machine: &mut Machine, step: &mut Step<S>) -> Option<BurstId> {
         let mut sending = self.take_due()?;
-        let Some(wave) = sending.departures.front().or(sending.waiting.front()).map(|first| first.at) else {
+        let Some(wave) = sending.departures.front().map(|first| first.at) else {
             let size_lead_ns = sending.first_shard_ns.map(|at_ns| sending.instant_ns as i64 - at_ns as i64);
             machine.size_leads_ns.extend(size_lead_ns);
             return Some(sending.burst.0.id);
         };
         // After a pause the wave is overdue. Otherwise it is on time, whatever the core has done since.
         let due_ns = wake_ns.max(sending.given_ns);
-        let is_due = sending.waiting.is_empty() || machine.clock.when(wave) <= due_ns;
-        let copies = sending.departures.iter().take_while(|next| is_due && next.at == wave).count();
+        let copies = sending.departures.iter().take_while(|next| next.at == wave).count();
         self.call_crew(step.world, due_ns, copies);
         let mut lost = Vec::new();
-        let is_loose = evencast_proto::knob!("T_LOOSE", 0) == 1;
-        let (mut due, mut retry) = (Vec::from_iter(sending.departures.drain(..copies)), Instant::NEVER);
-        if is_loose {
-            sending.waiting.extend(due.extract_if(.., |it| it.slack_us > 0));
-        }
-        let mut due = due.into_iter();
-        loop {
-            let Some(departure) = due.next().or_else(|| {
-                let latest = sending.waiting.front()?.latest();
-                match self.behind_until(step.world, due_ns).filter(|_| machine.clock.when(latest) > due_ns) {
-                    Some(free_ns) => {
-                        retry = latest.min(machine.clock.mono(free_ns));
-                        None
-                    }
-                    None => sending.waiting.pop_front(),
-                }
-            }) else {
-                break;
-            };
+        while let Some(departure) = sending.departures.pop_front_if(|next| next.at == wave) {
             let bytes = sending.burst.0.datagram_bytes(&departure);
             machine.count_sent(bytes + HEADER_BYTES);
             let Some(left_ns) = self.send_timed(step.world, due_ns, bytes) else { continue };
@@ -156,8 +136,8 @@ impl<S: Suite> Sender<S> {
             lost.retain(|departure| is_own_copy(&sending.burst.0, departure));
             step.outbox.notes.losses.extend(lost.iter().map(|departure| (batch, departure.peer)));
         }
-        let next = sending.departures.front().map_or(retry, |next| next.at.min(retry));
-        let next = if next == Instant::NEVER { machine.clock.mono(sending.last_left_ns) } else { next };
+        let next =
+            sending.departures.front().map_or(machine.clock.mono(sending.last_left_ns), |next| next.at);
         self.queue(next, sending);
         None
     }

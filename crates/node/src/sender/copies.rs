@@ -47,9 +47,6 @@ impl Copies for Burst<Production> {
 
     fn read_ahead(&self, departures: &[Departure]) {
         Burst::read_ahead(self, departures);
-        if evencast_proto::knob!("T_FETCH", 0) == 1 {
-            departures.iter().filter_map(|it| self.cipher(it)).for_each(|it| crate::trace::behind(&**it));
-        }
     }
 
     fn is_shard(&self, departure: &Departure) -> bool {

@@ -83,12 +83,10 @@ impl Crew {
             long.add(at, wave.len());
             rotas[newly_needed(short, wave)].iter_mut().for_each(|rota| rota.calls.push(at));
             // A wave that keeps half the crew busy is part of a crowd, whose copies wait for each other.
-            if evencast_proto::knob!("T_SEAL", 1) == 1 && wave.len() >= threads * per_thread(SLOT_NS) / 4 {
+            if wave.len() >= threads * per_thread(SLOT_NS) / 4 {
                 let began = *crowd_began.get_or_insert(at);
                 for block in first.div_ceil(GROUP)..(first + wave.len()).div_ceil(GROUP) {
-                    rotas[1 + block % (threads - 1)]
-                        .blocks
-                        .push((began - SEAL_AHEAD * evencast_proto::knob!("T_AHEAD", 7) as u32 / 7, block));
+                    rotas[1 + block % (threads - 1)].blocks.push((began - SEAL_AHEAD, block));
                 }
             } else {
                 crowd_began = None;

@@ -178,7 +178,7 @@ impl Outlet {
 
     fn raw(&self) -> Option<&RawSocket> {
         let (sockets, _) = self.wire.raw.as_ref()?;
-        sockets.get(self.rank).filter(|_| evencast_proto::knob!("T_RAW", 1) == 1).or(sockets.last())
+        sockets.get(self.rank).or(sockets.last())
     }
 
     fn udp(&self) -> &UdpSocket {

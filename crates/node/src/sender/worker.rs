@@ -175,11 +175,10 @@ impl<C: Copies> Worker<C> {
 
     /// Returns once its channel has closed and every copy has been claimed.
     pub fn run(mut self) {
-        crate::trace::open(&self.role.rank.to_string());
         clock::tighten_timer_slack();
         clock::ask_for_short_turns();
         // The first two must be free to leave a core that another process takes. A crowd can spare any other.
-        if self.role.rank as u64 >= evencast_proto::knob!("T_APART", 2) {
+        if self.role.rank >= 2 {
             seat::keep_apart();
         }
         loop {
@@ -210,7 +209,7 @@ impl<C: Copies> Worker<C> {
             let lead = if spares_core || exact == Instant::NEVER {
                 Duration::ZERO
             } else {
-                self.alarm.lead(exact - now) + Duration::from_micros(evencast_proto::knob!("T_LEAD", 0))
+                self.alarm.lead(exact - now)
             };
             if exact - lead > now + SHORTEST_SLEEP && rough > now {
                 self.sleep_until((exact - lead).min(rough).min(self.drain.due()));
@@ -330,8 +329,6 @@ impl<C: Copies> Worker<C> {
             tally.note_cost((left - now) / GROUP as u32, self.role.copy_ns);
         }
         for (flight, claim) in self.claims.drain(..) {
-            let due = flight.copies.departures()[claim.start].at + flight.slip();
-            crate::trace::note(1 + track as u8, claim.len(), flight.copies.id().0.0, [due, now, left]);
             let (mut worst, left) = (Duration::ZERO, left - flight.slip());
             let departures = flight.copies.departures()[claim.clone()].iter().zip(&mut fates);
             for (departure, fate) in departures.filter(|(departure, _)| departure.timed) {
@@ -369,7 +366,6 @@ impl<C: Copies> Worker<C> {
         };
         let Due(_, (flight, block)) = PeekMut::pop(next);
         flight.seal_ahead(block, &mut self.outlet);
-        crate::trace::note(3, 8, 0, [now, now, clock::mono()]);
         true
     }
 
@@ -380,9 +376,7 @@ impl<C: Copies> Worker<C> {
         // Either the job is seen here, or whoever queued it sees this thread asleep.
         fence(Ordering::SeqCst);
         if !self.take_jobs() {
-            let began = clock::mono();
             self.alarm.sleep_until(wake);
-            crate::trace::note(4, 0, 0, [wake, began, clock::mono()]);
         }
         self.post.asleep_until_ns.store(0, Ordering::Relaxed);
     }

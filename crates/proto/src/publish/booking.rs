@@ -107,10 +107,6 @@ struct Fit {
 }
 
 impl<S: Suite> Booking<S> {
-    pub fn began(&self) -> Instant {
-        self.booked.began
-    }
-
     pub fn run(self) -> (Burst<S>, Booked) {
         self.run_with(None)
     }
@@ -161,9 +157,6 @@ impl<S: Suite> Booking<S> {
             let by_key =
                 if ideal.departure.slack_us > 0 { ideal.departure.latest() + moved } else { shard.at };
             shard.set_latest(by_key.max(shard.at + BODY_GRACE));
-            if crate::knob!("T_SLACK", 0) > 0 {
-                shard.slack_us = crate::knob!("T_SLACK", 0) as u16;
-            }
         }
         let arrival = |(shard, ideal): (&Departure, &DealtShard)| (shard.payload, ideal.arrival(shard.at));
         self.burst.wrappings.wait_for_relays(chosen.shards.iter().zip(&shards).map(arrival));
@@ -219,10 +212,7 @@ impl<S: Suite> Booking<S> {
         let Dealt { shards, to_relays } = booked.dealer.deal(deal, rng, burst);
         // The more there is to lay out, the later the first of it can leave.
         let (from, per_relay) = match clock {
-            Some(clock) => (
-                clock() + (margin(audience) - MARGIN),
-                FITTING_PER_RELAY * crate::knob!("T_FIT", 150) as u32 / 150,
-            ),
+            Some(clock) => (clock() + (margin(audience) - MARGIN), FITTING_PER_RELAY),
             None => (booked.laid_out, BOOKING_PER_RELAY),
         };
         booked.laid_out =

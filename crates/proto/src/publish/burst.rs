@@ -132,10 +132,6 @@ impl<S: Suite> Burst<S> {
         }
     }
 
-    pub fn cipher(&self, departure: &Departure) -> Option<&S::Cipher> {
-        Some(&self.links[departure.peer.index()].as_ref()?.cipher)
-    }
-
     /// Whether it repeats a copy that has just left.
     pub fn is_second(&self, departure: &Departure) -> bool {
         self.has_seconds
