@@ -70,4 +70,4 @@ None comes near the goal, and each adds a rule. Three more gained nothing.
 
 ## The run of 1,000 real daemons
 
-Its tape was 2 to 3.7 s behind four times. I read the clerks' lines, and could not bring that about in a simulation, so nothing here is shown to mend it. In the first of those, the leader's pipeline was full, and most voters waited for its answers to their doubts. Each view took 0.5 to 1 s. In three of the four, voters then ran out of patience with the leader, and in two the change cost about a second more. A line does not say why a clerk doubted, which is what the next run should log.
+Its tape was 2 to 3.7 s behind four times. I read the clerks' lines, and could not bring that about in a simulation, so nothing here is shown to mend it. In the first of those, the leader's pipeline was full, and most voters waited for its answers to their doubts. Each view took 0.5 to 1 s. In each of the four, some voters refused a proposal, most likely for its age, and in the first the change of leader cost about a second more. A line does not say why a clerk doubted, which is what the next run should log.
