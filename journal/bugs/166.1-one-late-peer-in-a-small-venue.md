@@ -11,13 +11,13 @@
 | Before | 40.6 and 4.8 ms | 24 and 28 ms |
 | Digests every 8 ms, as before [they were slowed](../fewer-datagrams.md) | 40.9 and 4.4 ms | 13 and 14 ms |
 | Only the spare shard | 1.0 and 4.9 ms | 24 and 28 ms |
-| Every direct copy twice, and the spare shard | 0.36 and 1.2 ms | 0.26 and 0.27 ms |
+| **The fix** | **0.36 and 1.2 ms** | **0.26 and 0.27 ms** |
 | The same, with a body from four datagrams on | 0.35 and 0.89 ms | 0.24 and 0.26 ms |
 
-The fix lies between the last two rows, so that a lone order still shows its size to nobody early. The slower digests had been the guess. They double the wait for a lone batch that is lost, but do not set the first venue's figure.
+The last row was not kept, since a body shows a lone order's size early. The slower digests had been the guess. They double the wait for a lone batch that is lost, but do not set the first venue's figure.
 
 **On real daemons.** 28 of them sent lone orders of 4,096 bytes, with 0.05% loss, on a machine that was too busy for any timing to count. Before, 24 to 39 copies needed repair in each of three runs, of 10,000 to 13,000. With the last row's rule it was 1 of 15,600 in one run, and 19 and 24 in two others. In those two the daemons handed orders over far later, so most likely they were behind, and sent once. No quiet run was made.
 
-**What it costs.** In such a venue, a batch of two to five datagrams costs twice as many, and a larger one up to three more for each peer. A batch of one datagram costs what it did.
+**What it costs.** In such a venue, a batch of two to five datagrams costs twice as many, and a larger one up to three more for each peer. A batch of one datagram costs what it did. In the simulated venue of 100, the busiest publisher sent 1.30 Gbit/s on 0.87 cores, against 0.99 on 0.77.
 
 **Test.** `in_a_small_venue_no_single_lost_datagram_makes_a_peer_late_for_a_large_order`.
