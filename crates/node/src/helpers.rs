@@ -7,7 +7,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::thread::{JoinHandle, Thread};
 use std::time::Duration;
 
@@ -25,6 +25,8 @@ const WORTH_ANOTHER: usize = 8;
 /// Admission learns of a false signature only when the core comes to it, so helpers get no more of one key at a time.
 const MOST_FOR_KEY: usize = 4;
 const MOST_WAITING: usize = 256;
+/// A full group would be little cheaper, and without IFMA it takes as long as the core thread's patience.
+const SHARED_GROUP: usize = 4;
 /// A helper that has found no work for this long goes back to sleep.
 const LINGER: Duration = Duration::from_micros(120);
 /// Over time a helper waits awake for one part in this many, so a steady load keeps none spinning.
@@ -33,25 +35,34 @@ const IDLE_BURST: Duration = Duration::from_millis(50);
 /// Each check earns it this much more. So under load at most twice as many stay awake as are needed, and the core
 /// thread seldom has to wake one.
 const IDLE_PER_CHECK: Duration = Duration::from_micros(8);
-/// About one full group of checks. A helper that takes longer has been stalled.
+/// About two shared groups of checks. A helper that takes longer has been stalled.
 const PATIENCE: Duration = Duration::from_micros(80);
 
 struct Bench {
     port: Option<Arc<Port>>,
     waiting: ArrayQueue<Arc<Unchecked>>,
     sleepers: ArrayQueue<Thread>,
+    started: AtomicUsize,
     is_closed: AtomicBool,
 }
 
 impl Bench {
+    fn awake(&self) -> usize {
+        self.started.load(Ordering::Relaxed).saturating_sub(self.sleepers.len())
+    }
+
     fn has_work(&self) -> bool {
         !self.is_closed.load(Ordering::Relaxed)
             && (!self.waiting.is_empty() || self.port.as_ref().is_some_and(|it| it.wants_a_reader()))
     }
 
-    /// Checks the first that wait, all together, and counts them.
+    /// Checks the first that wait, all together, and counts them. It leaves their shares to the other threads.
     fn check_some(&self) -> usize {
-        let group = Group::from_iter(std::iter::from_fn(|| self.waiting.pop()).take(FULL_GROUP));
+        let share = match self.awake() {
+            0 => FULL_GROUP,
+            awake => self.waiting.len().div_ceil(awake + 1).clamp(1, SHARED_GROUP),
+        };
+        let group = Group::from_iter(std::iter::from_fn(|| self.waiting.pop()).take(share));
         if !group.is_empty() {
             Unchecked::read_all_ahead(group.iter());
             Unchecked::check_all::<Production>(&group);
@@ -91,7 +102,7 @@ impl Helpers {
     /// The helpers start at the first backlog.
     pub fn new(most: usize, port: Option<Arc<Port>>) -> Self {
         let (waiting, sleepers) = (ArrayQueue::new(MOST_WAITING), ArrayQueue::new(most.max(1)));
-        let bench = Arc::new(Bench { port, waiting, sleepers, is_closed: false.into() });
+        let bench = Arc::new(Bench { port, waiting, sleepers, started: 0.into(), is_closed: false.into() });
         Self { bench, most, helpers: Vec::new(), tasks: VecDeque::new(), names: VecDeque::new(), overdue: 0 }
     }
 
@@ -131,6 +142,11 @@ impl Helpers {
         self.overdue = self.tasks.len();
     }
 
+    /// Lets helpers keep what they have not finished for one more group.
+    pub fn extend_term(&mut self) {
+        self.overdue = 0;
+    }
+
     /// Sees that one is awake to read the port. False if the node has none.
     pub fn wake_a_reader(&mut self) -> bool {
         if self.most > 0 && self.awake() == 0 {
@@ -140,7 +156,7 @@ impl Helpers {
     }
 
     fn awake(&self) -> usize {
-        self.helpers.len().saturating_sub(self.bench.sleepers.len())
+        self.bench.awake()
     }
 
     fn wake(&mut self) {
@@ -151,6 +167,7 @@ impl Helpers {
                 Err(_) => self.most = self.helpers.len(),
             }
         }
+        self.bench.started.store(self.helpers.len(), Ordering::Relaxed);
         if let Some(thread) = self.bench.sleepers.pop() {
             thread.unpark();
         }

@@ -245,6 +245,10 @@ impl Checks {
         }
         let group = DATAGRAMS_PER_HAND_OVER.max(parts.len().div_ceil(2));
         for group in parts.chunks_mut(group).chain(others.chunks_mut(usize::MAX)) {
+            // The others are few, so helpers have had no time yet.
+            if !group[0].0.is_part_of_batch() {
+                self.helpers.extend_term();
+            }
             core.read_group_ahead(group.iter().map(|(_, bytes)| &**bytes));
             for (arrived, bytes) in group {
                 arrived.at = clocks.of_venue(arrived.at);
