@@ -300,6 +300,30 @@ mod tests {
         assert_eq!(verdicts, [Some(true), Some(false), Some(true), None]);
     }
 
+    /// Three helpers count as awake, and do nothing.
+    fn with_stalled_helpers(signatures: usize) -> Helpers {
+        let mut helpers = Helpers::new(0, None);
+        helpers.bench.started.store(3, Ordering::Relaxed);
+        (0..signatures).for_each(|place| helpers.add(signature(place, 60)));
+        helpers
+    }
+
+    #[test]
+    fn a_thread_leaves_the_others_their_shares_of_what_waits() {
+        let taken = [1, 8, 30].map(|waiting| with_stalled_helpers(waiting).bench.check_some());
+        assert_eq!(taken, [1, 2, SHARED_GROUP]);
+    }
+
+    #[test]
+    fn an_extended_term_lasts_for_one_group() {
+        let (mut helpers, mut verdicts) = (with_stalled_helpers(2), Vec::new());
+        helpers.end_group(|_| panic!("helpers have one group's time"));
+        helpers.extend_term();
+        helpers.end_group(|_| panic!("and one more"));
+        helpers.end_group(|signature| verdicts.push(signature.holds()));
+        assert_eq!(verdicts, [Some(false), Some(true)]);
+    }
+
     #[test]
     fn no_helper_starts_without_a_backlog() {
         let mut helpers = Helpers::new(3, None);
