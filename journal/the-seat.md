@@ -38,6 +38,8 @@ Each is one run, or two, beside the 156-167 / 605-720 of the same build without 
 | The same after 150 us, with short turns, the purges and the quarters | 152 / 558 | 0.93 | Worth three more runs |
 | No helpers, before the thread held on | 171 / 5,370 | 0.89 | A burst needs them |
 
+Commit 0f6c8b41 has these switches, and the stamps.
+
 ## Where the time goes
 The trial's core thread stamped the end of each step, and each order's wait was split by those stamps. These are microseconds.
 
@@ -58,8 +60,22 @@ The trial's core thread stamped the end of each step, and each order's wait was 
 | Helpers | 0.04 | Bursts |
 | Tape, log and API | 0.02, 0.02, 0.01 | Copying, and no function stands out |
 
+## Against the targets
+These are single runs of 4c3c6848 on seed 9611, in which no order was missing or wrong. The fast ones lasted 2 or 3 s, and the one at 150,000 had the machine to itself.
+
+| | Target | Measured |
+|---|---|---|
+| A member, over the forwarder | 1.25 / 2 | 1.44 / 2.8, or 153 / 737 against 106 / 260 |
+| A lone clerk | 1.25 / 2 | 1.44 / 3.7, or 151 / 895 against 105 / 241. The host stalled the machine in this pair of runs |
+| Both ends spin | 35 / 200 | 42 / 341, where the forwarder had 27 / 116 |
+| A member's cores | 0.7 | 0.87 |
+| One-order batches within 5 ms at p99 | 150,000 a second | 120,000 gave 310 / 951. 150,000 gave 326 / 12,214 |
+| An uneven 100,000 orders/s | 5 ms | 303 / 5,542. Earlier, on another seed, it was 367 / 3,310 |
+
+So every target is still missed. **The rig is near its own limit at the last two.** Its one feeding thread was 19 to 29 ms late at p99. That flattened the uneven flow's bursts to 300,000 orders/s, from 500,000, and it turns the even flow's stalls into bursts.
+
 ## What stands in the way
 - **The p50.** Waking, the write and the client are 99 us of 166, and the forwarder pays as much. It is charged 14 us for a batch. But the typical order comes in a relayed body, whose decoding and check take 22 us on a core that spins, and 40 on one that has just woken.
 - **The write.** It takes 25 us, against 3 on a Unix socket to a client that spins, so it is the kernel's TCP and its waking of the client. A client that polled during a burst would save most of that, but on its own core's account, so I did not build it.
 - **0.7 cores.** The core thread and the senders alone take 0.76 on this processor. Only fewer wake-ups and writes would mend that, which means instants on a common grid.
-- **150,000 batches a second.** Before the grouped checks, the core thread was full there, at 1.6 / 11.8 ms. A batch took 2.0 us to open, 1.3 to book, 1.0 to check, 0.9 to write and 0.5 to encode.
+- **150,000 batches a second.** The core thread never sleeps there, so a stall takes long to clear. Before the grouped checks, a batch took 2.0 us to open, 1.3 to book, 1.0 to check, 0.9 to write and 0.5 to encode.
