@@ -65,3 +65,7 @@ One more fault of the lab came up in reading, and is not mended. A router's budg
 **The tape itself** was 0.65 to 1.1 s behind for most of the run. It was 2 to 3.7 s behind four times: at 12 to 15 s, at the cut, at 62 to 68 s after the heal, and at 78 s.
 
 **A node that returns catches up slowly**, which is [202.3](bugs/202.3-a-returning-continent-falls-further-behind.md).
+
+## A quarter of the size, after the fixes
+
+**The question.** The fix of the forks has run only on replicas in virtual time, and the work on speed changed how the core, helper and sending threads share cores. Do real daemons now follow the tape through the forks, with no whole blocks? Do the helpers still take a quarter of the daemons' cores where cores are short? Does a returning continent gain on the flow, and is every promise still kept? That needs the full rate, and so two cores a daemon, which one machine has for 16. So 256 daemons run on 64 machines, once. A clerk then feeds a quarter as many members, so the bytes that those are sent will say more than the stall's length.
