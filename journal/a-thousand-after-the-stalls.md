@@ -69,3 +69,25 @@ One more fault of the lab came up in reading, and is not mended. A router's budg
 ## A quarter of the size, after the fixes
 
 **The question.** The fix of the forks has run only on replicas in virtual time, and the work on speed changed how the core, helper and sending threads share cores. Do real daemons now follow the tape through the forks, with no whole blocks? Do the helpers still take a quarter of the daemons' cores where cores are short? Does a returning continent gain on the flow, and is every promise still kept? That needs the full rate, and so two cores a daemon, which one machine has for 16. So 256 daemons run on 64 machines, once. A clerk then feeds a quarter as many members, so the bytes that those are sent will say more than the stall's length.
+
+**They follow the tape, and the rest refuse almost nothing. The continent still does not gain.** This ran fd0b444f without link-time optimisation, on seed 7101, and cost 33 core-hours. The hosts kept 4.5% of the time, against 12%, and the venue is smaller. So the columns show that the faults are gone here, and not what each fix gave.
+
+| Among the nodes that were never cut off or lost | 1,000, at 7a1e0716 | 256, at fd0b444f |
+|---|---|---|
+| Promises broken; copies missing; versions of the last block | 0; 0; 1 | 0; 0; 1 |
+| The tape's notes to a member, in the 12 s from the forks | 11.4 MB | **0.64 MB** |
+| The median node's lag then, at worst | 6.9 s | 0.65 s |
+| Refused | 12.6% | **0.02%** |
+| Refused for a dropping uplink | At 12 of 16 publishers with a queue | At none of 4, but their hubs were at most 6 ms late |
+| Confirmation, p50 / p99, s | 1.5 / 13.9 | 0.80 / 1.99 |
+| Timely before the faults | 57% | 92% |
+| Added delay before the faults, ms | 40 / 500 | 15 / 98 |
+| Hand-over before the faults, ms | 1.6 / 2,700 | 0.59 / 440 |
+| Head start before the faults, ms | 5,000 / 44,000 | 3.0 / 150 |
+| The same, on machines that lost under a quarter of their time | | 2.0 / 150 |
+| The same, less the lab's lateness, which was 18 ms at p99 | | 0.34 / 75 |
+| Cores for each daemon, and its helpers' part | 0.90, 0.22 | 0.90, 0.16 |
+
+From 19 to 50 s the machines were 30% idle. A daemon's core thread took 0.34 cores as before, and its sending threads 0.19 against 0.10. The smaller venue has four times the orders for each publisher, and relays less. I did not trace that further. The helpers still spend half of their time in the kernel.
+
+The tape of the 46 nodes that had been cut off was 11 s behind at the heal, and 23 s behind 18 s later, just as among 1,000. A few other nodes were 30 to 40 s behind for much of the run, which I did not trace.

@@ -20,3 +20,7 @@ One node fetched 4,000 missed orders a second at first, 16,000 at its best, and 
 - The window explains the real node's best rate, but not why that fell.
 - No block can be filled until every chain in it has come. So the tape stands still until the last chains are fetched, and the replica asks for whole blocks meanwhile. The simulator has no replicas, so it cannot show that. To ask for none while the stream replays would need a bound, since a member can cause replays.
 - Neighbours share nothing. They all fetch the chains in the same order, and each from afar. In the first half second each also sends about 19 fetches for a chain, mostly to neighbours that lack it too.
+
+**That fix did not cure it.** Among 256 real daemons with the fix, the tape at 46 returning nodes fell behind just as far. They lacked only about 170 chains, so the window can hardly have been their limit, and I had mended the cause that I could reproduce. Two that I read were on machines 7 and 12% idle. They fetched 12,000 to 17,000 missed orders a second at first, and ever fewer, with few fetches, so the last chains came slowly from their sources. A source that gets 10,000 batches a second serves with a fortieth of its thread, which I would try next. They also got 700 to 4,600 batches a second twice, and up to 7 MB/s of whole blocks. Once one had its orders, its tape gained about 3 s in each second.
+
+A second reader, a model, found that the pace let colluders' open holes lengthen honest repairs' patience. What a round counts as ahead of it is now capped at the window again, and the pace stops at 8 MiB in flight. That has no test of its own.

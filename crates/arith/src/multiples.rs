@@ -113,7 +113,7 @@ mod tests {
     }
 
     proptest! {
-        #![proptest_config(ProptestConfig::with_cases(200))]
+        #![proptest_config(ProptestConfig::with_cases(1000))]
         #[test]
         fn each_form_gives_the_librarys_sums_in_a_group_of_any_size(
             group in prop::collection::vec((scalar(), scalar(), scalar(), prop_oneof![Just(0), 1..8_usize]), 0..=2 * FULL_GROUP)

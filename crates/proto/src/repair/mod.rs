@@ -58,6 +58,8 @@ const IN_FLIGHT_BYTES: u32 = 1 << 20;
 const PACED_BURST: Duration = Duration::from_millis(20);
 /// Near sources are asked faster than that, which must not count against far ones for long.
 const MOST_PACED_DEBT: Duration = Duration::from_millis(100);
+/// The pace goes by a guess at each hole's size, which may be far too low.
+const MOST_PACED_BYTES: u32 = 8 * IN_FLIGHT_BYTES;
 const DRAIN_EVERY: Duration = Duration::from_micros(200);
 const QUEUE_RETRY: Duration = Duration::from_millis(20);
 
@@ -330,9 +332,12 @@ impl Repair {
 
         // Others' claims can fill the room, so a live repair never waits for it.
         let room_bytes = IN_FLIGHT_BYTES * if want.is_live() { 2 } else { 1 };
-        let is_in_pace = context.lag.is_zero() && self.asking.allows(now.mono, PACED_BURST);
+        let is_in_pace = context.lag.is_zero()
+            && self.in_flight_bytes < MOST_PACED_BYTES
+            && self.asking.allows(now.mono, PACED_BURST);
         let room = if is_in_pace || self.in_flight_bytes + want.catch_up.slice_bytes() <= room_bytes {
-            Some(Room::Window { others_bytes: self.in_flight_bytes })
+            // Paced answers do not queue, and holes that colluders keep open must not lengthen this round's patience.
+            Some(Room::Window { others_bytes: self.in_flight_bytes.min(room_bytes) })
         } else {
             want.is_live().then_some(Room::OneBatch)
         };
