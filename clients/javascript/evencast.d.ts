@@ -91,10 +91,23 @@ export interface Order extends Omit<TapeOrder, "time_ns" | "late" | "void" | "fi
   expired?: true;
 }
 
+/** News of a publisher's orders that are numbered from `from` up to `to`. */
+export interface Stretch {
+  type: "abandoned" | "superseded" | "gap";
+  publisher: number;
+  from: bigint;
+  to: bigint;
+}
+
+/** `orders` has come to orders that are missing, or that it gave and that will never count. */
+export class LostOrders extends Error {
+  readonly event: Stretch;
+}
+
 /** docs/trading.md says what each means. */
 export type SubscriberEvent =
   | Order
-  | { type: "abandoned" | "superseded" | "gap"; publisher: number; from: bigint; to: bigint }
+  | Stretch
   | { type: "restart"; publisher: number; next: bigint }
   | { type: "key_replaced"; publisher: number; next: bigint; roster: number }
   | { type: "ahead"; publisher: number; next: bigint; reached: bigint }
@@ -118,8 +131,11 @@ export class Subscriber implements AsyncIterable<SubscriberEvent> {
   static connect(urls: string | string[], options?: SubscriberOptions): Promise<Subscriber>;
   /** It ends once the subscriber is closed. Leaving the loop loses nothing, and does not close it. */
   [Symbol.asyncIterator](): AsyncIterator<SubscriberEvent>;
-  /** The orders alone, with no repeats. This hides abandonments, gaps and all other news. */
-  orders(): AsyncIterable<Order>;
+  /**
+   * The orders alone, each once, and none that is marked `expired`. It throws `LostOrders` at a `gap` or an `abandoned`.
+   * Another call goes on from there, but never gives an order again, so to undo orders, iterate over the subscriber itself.
+   */
+  orders(options?: { withExpired?: boolean; ignoreLosses?: boolean }): AsyncIterable<Order>;
   /** A `start` that goes on after the last event that you were given, at any node. */
   save(): string;
   close(): void;

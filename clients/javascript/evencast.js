@@ -1,6 +1,6 @@
 // evencast.d.ts describes the interface.
 
 export { Rejected } from "./link.js";
-export { Subscriber } from "./subscriber.js";
+export { LostOrders, Subscriber } from "./subscriber.js";
 export { Tape, TooOld } from "./tape.js";
 export { Expired, Fenced, NotSent, OutcomeUnknown, Writer } from "./writer.js";

@@ -15,6 +15,16 @@ const DRIFT_NS = 100_000n;
 const NEAR_NS = 2_000_000n;
 const ASK_TIME = '{"type":"ask_time"}';
 
+export class LostOrders extends Error {
+  /** @param {Api.Stretch} event */
+  constructor(event) {
+    const fate = event.type === "gap" ? "may be missing" : "were abandoned, and will never count";
+    const advice = "to handle that, iterate over the subscriber itself, or else pass { ignoreLosses: true }";
+    super(`node ${event.publisher}'s orders from ${event.from} up to ${event.to} ${fate}; ${advice}`);
+    this.event = event;
+  }
+}
+
 /** @implements {Api.Subscriber} */
 export class Subscriber {
   /** @type {string[]} */
@@ -73,8 +83,11 @@ export class Subscriber {
     this.#link?.close();
   }
 
-  async *orders() {
-    for await (const it of this) if (it.type === "order" && !it.repeat && !(it.writer && !it.bytes.length)) yield it;
+  async *orders({ withExpired = false, ignoreLosses = false } = {}) {
+    for await (const it of this) {
+      if ((it.type === "gap" || it.type === "abandoned") && !ignoreLosses) throw new LostOrders(it);
+      if (it.type === "order" && !it.repeat && (withExpired || !it.expired) && !(it.writer && !it.bytes.length)) yield it;
+    }
   }
 
   /** @returns {AsyncGenerator<Api.SubscriberEvent>} */

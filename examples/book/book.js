@@ -1,7 +1,7 @@
 // The matching of book.py, for book.html. It makes the same trades.
 
-/** @import { Block } from "../../clients/javascript/evencast.js" */
-/** @typedef {{ name: string, owner: string, size: number, price: number }} Resting */
+/** @import { Block, TapeOrder } from "../../clients/javascript/evencast.js" */
+/** @typedef {{ name: string, owner: string, size: number, price: number, place: number }} Resting */
 
 const ORDER = /^(buy|sell) ([1-9]\d{0,8}) at ([1-9]\d{0,8})$/;
 const ENDS_ORDERS = ["removed", "barred", "revoked"];
@@ -12,26 +12,39 @@ export class Book {
   bids = [];
   /** @type {Resting[]} */
   asks = [];
+  #places = 0;
 
   /** @param {Block} block */
   apply(block) {
     if (!block.changes) throw new Error("the node does not say who its members are");
     const trades = [];
     for (const { firm, name } of block.lapsed) this.#cancel((it) => it.owner === `${firm}/${name}`);
-    for (const order of block.orders.filter((it) => !it.void)) {
-      const owner = order.writer ? `${order.firm}/${order.writer.name}` : `${order.firm}`;
-      const parsed = ORDER.exec(order.text ?? "");
-      if (order.text === "cancel all") {
-        this.#cancel((it) => it.owner === owner);
-      } else if (parsed) {
-        const taker = { name: `${order.publisher}:${order.sequence}`, owner, size: Number(parsed[2]) };
-        trades.push(...this.#match(block.number, taker, parsed[1] === "buy", Number(parsed[3])));
-      }
+    const orders = block.orders.filter((it) => !it.void);
+    for (const [at, order] of orders.entries()) {
+      this.#enter(order);
+      // Colluders can influence the sequence of a tie, so all of it enters the book before any of it trades.
+      if (orders[at + 1]?.time_ns === order.time_ns) continue;
+      this.#places++;
+      for (const trade of this.#clear(block.number)) trades.push(trade);
     }
-    for (const { member, kind } of block.changes) {
-      if (ENDS_ORDERS.includes(kind)) this.#cancel((it) => it.name.startsWith(`${member}:`));
+    for (const { member, kind, firm } of block.changes) {
+      const isOwn = (/** @type {Resting} */ it) => it.name.startsWith(`${member}:`);
+      if (ENDS_ORDERS.includes(kind)) this.#cancel(isOwn);
+      if (kind !== "regrouped") continue;
+      for (const it of [...this.bids, ...this.asks]) if (isOwn(it) && !it.owner.includes("/")) it.owner = `${firm}`;
     }
     return trades;
+  }
+
+  /** @param {TapeOrder} order */
+  #enter(order) {
+    const owner = order.writer ? `${order.firm}/${order.writer.name}` : `${order.firm}`;
+    if (order.text === "cancel all") return this.#cancel((it) => it.owner === owner);
+    const parsed = ORDER.exec(order.text ?? "");
+    if (!parsed) return;
+    const [side, price] = parsed[1] === "buy" ? [this.bids, -Number(parsed[3])] : [this.asks, Number(parsed[3])];
+    const resting = { name: `${order.publisher}:${order.sequence}`, owner, size: Number(parsed[2]), price, place: this.#places };
+    side.splice(side.findLastIndex((it) => it.price <= price) + 1, 0, resting);
   }
 
   /** @param {(order: Resting) => boolean} isGone */
@@ -39,15 +52,47 @@ export class Book {
     [this.bids, this.asks] = [this.bids, this.asks].map((side) => side.filter((it) => !isGone(it)));
   }
 
-  /** @param {number} block @param {Omit<Resting, "price">} taker @param {boolean} isBuy @param {number} price */
-  *#match(block, taker, isBuy, price) {
-    const [own, facing, limit] = isBuy ? [this.bids, this.asks, price] : [this.asks, this.bids, -price];
-    while (taker.size && facing.length && facing[0].price <= limit) {
-      const size = Math.min(taker.size, facing[0].size);
-      yield { block, maker: facing[0].name, taker: taker.name, price: Math.abs(facing[0].price), size };
-      taker.size -= size;
-      if (!(facing[0].size -= size)) facing.shift();
+  /** @param {number} block */
+  *#clear(block) {
+    while (this.bids.length && this.asks.length && this.asks[0].price <= -this.bids[0].price) {
+      const [bids, asks] = [bestLevel(this.bids), bestLevel(this.asks)];
+      const [makers, takers] = bids[0].place < asks[0].place ? [bids, asks] : [asks, bids];
+      const isATie = bids[0].place === asks[0].place;
+      const price = isATie ? Math.floor((asks[0].price - bids[0].price) / 2) : Math.abs(makers[0].price);
+      const whole = Math.min(sum(bids), sum(asks));
+      const made = share(whole, makers);
+      for (const taker of share(whole, takers)) {
+        while (taker.size) {
+          const size = Math.min(made[0].size, taker.size);
+          yield { block, maker: made[0].name, taker: taker.name, price, size };
+          taker.size -= size;
+          if (!(made[0].size -= size)) made.shift();
+        }
+      }
+      this.#cancel((it) => !it.size);
     }
-    if (taker.size) own.splice(own.findLastIndex((it) => it.price <= -limit) + 1, 0, { ...taker, price: -limit });
   }
+}
+
+/** @param {Resting[]} side */
+function bestLevel(side) {
+  const end = side.findIndex((it) => it.price !== side[0].price || it.place !== side[0].place);
+  return side.slice(0, end < 0 ? undefined : end).sort((a, b) => (a.name < b.name ? -1 : 1));
+}
+
+/** @param {Resting[]} level */
+const sum = (level) => level.reduce((total, it) => total + it.size, 0);
+
+/** @param {number} size @param {Resting[]} level */
+function share(size, level) {
+  const total = BigInt(sum(level));
+  const fills = [];
+  let [asked, given] = [0, 0];
+  for (const order of level) {
+    asked += order.size;
+    const fill = Number((BigInt(size) * BigInt(asked)) / total) - given;
+    if (fill) fills.push({ name: order.name, size: fill });
+    [order.size, given] = [order.size - fill, given + fill];
+  }
+  return fills;
 }

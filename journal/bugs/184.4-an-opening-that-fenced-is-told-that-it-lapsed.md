@@ -8,4 +8,4 @@ A model that tested 8faa7a69 found it.
 
 **Fix.** In all three libraries, an opening that may fence ends as unknown whatever stops it, unless the tape itself has refused it as `too_many`. A writer with several nodes already tries the next after 2 s, before its node gives up.
 
-**Tests.** `an_opening_that_has_been_sent_ends_as_unknown_whatever_stops_it`, in Rust and in `clients/python/tests/scripted_node.js`, and `test_so_it_is_if_its_node_cannot_read_the_block` in Python.
+**Tests.** `an_opening_that_has_been_sent_ends_as_unknown_whatever_stops_it`, in Rust and in `clients/python/tests/scripted_node.mjs`, and `test_so_it_is_if_its_node_cannot_read_the_block` in Python.

@@ -8,4 +8,4 @@ A model that tested the libraries of 8faa7a69 found it.
 
 **Fix.** It times a round trip at each connection, and again at each heartbeat while that is over 2 ms. A page can send no ping, and opening a WebSocket takes from two to four round trips, so the node now answers `ask_time` in JSON too. A node of 0.5.0 rejects that, so it must be upgraded before this library.
 
-**Test.** `a_far_subscriber_is_not_told_on_time`, in `clients/python/tests/scripted_node.js`.
+**Test.** `a_far_subscriber_is_not_told_on_time`, in `clients/python/tests/scripted_node.mjs`.

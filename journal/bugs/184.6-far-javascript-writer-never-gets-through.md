@@ -8,4 +8,4 @@ A model that tested the libraries of 8faa7a69 found it.
 
 **Fix.** The margin doubles with each such refusal, from 20 ms to 2 s, as in the other libraries.
 
-**Test.** `a_far_writer_gets_past_its_stale_orders`, in `clients/python/tests/scripted_node.js`.
+**Test.** `a_far_writer_gets_past_its_stale_orders`, in `clients/python/tests/scripted_node.mjs`.

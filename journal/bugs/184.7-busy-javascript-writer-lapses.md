@@ -8,4 +8,4 @@ A model that tested the libraries of 8faa7a69 found it.
 
 **Fix.** The limit holds back only new orders.
 
-**Test.** `a_writer_renews_its_lease_however_many_turns_are_open`, in `clients/python/tests/scripted_node.js`.
+**Test.** `a_writer_renews_its_lease_however_many_turns_are_open`, in `clients/python/tests/scripted_node.mjs`.

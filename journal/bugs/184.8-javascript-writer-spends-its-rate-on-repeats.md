@@ -8,4 +8,4 @@ A model that tested the libraries of 8faa7a69 found it.
 
 **Fix.** It sends again from the refused turn. All renewals have one id, so a refused one counts as the earliest that has no answer. Python and Rust still begin at their first open turn in that case, which costs them some repeats and no outcome.
 
-**Test.** `a_writer_sends_again_only_from_the_refused_turn`, in `clients/python/tests/scripted_node.js`.
+**Test.** `a_writer_sends_again_only_from_the_refused_turn`, in `clients/python/tests/scripted_node.mjs`.

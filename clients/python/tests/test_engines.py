@@ -2,6 +2,7 @@
 
 import dataclasses
 import json
+import os
 import subprocess
 import sys
 from collections.abc import Callable, Iterator
@@ -198,6 +199,31 @@ def test_the_example_book_starts_from_the_clerks_snapshot_and_makes_the_same_tra
         wait_until(lambda: all(any(it["trades"] for it in printed(name)) for name in ("first", "late")))
         trades = [[it for it in printed(name) if it["trades"]] for name in ("first", "late")]
         assert trades[0] == trades[1] and printed("late")[0]["block"] != 0
+
+
+def test_the_examples_present_a_token_and_say_when_it_will_not_do() -> None:
+    venue = Secure()
+    venue.run("token add maker --scope publish --config 0.toml")
+    with venue:
+
+        def start(slot: int, script: str, *words: str, **environment: str) -> "subprocess.Popen[str]":
+            venue.processes[slot] = subprocess.Popen(
+                [sys.executable, BOOK.with_name(script), *words],
+                cwd=venue.directory,
+                env=os.environ | {"EVENCAST_API": venue.unix(0)} | environment,
+                stdout=subprocess.PIPE,
+                stderr=subprocess.STDOUT,
+                text=True,
+            )
+            return venue.processes[slot]
+
+        maker = start(1, "maker.py", EVENCAST_CREDENTIAL_FILE="maker.token")
+        assert maker.stdout.readline().startswith("quoting")
+        book = start(2, "book.py", "book.json", "--attest", "1", "--credential-file", "read.token")
+        assert '"block": 0' in book.stdout.readline()
+        assert any("attestation failed" in it and "forbidden" in it for it in islice(book.stdout, 400))
+        stranger = start(3, "book.py", "other.json")
+        assert stranger.stdout.read().splitlines() == ["the node closed the connection: unauthorized"]
 
 
 def test_usage_names_the_heavy_firm_and_its_share() -> None:

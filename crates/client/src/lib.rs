@@ -13,10 +13,13 @@
 //! let published = publisher.publish("buy 10 at 99").await?;
 //! println!("confirmed as number {}", published.sequence);
 //! loop {
-//!     if let Event::Order(order) = subscriber.next().await?
-//!         && !(order.repeat || order.expired)
-//!     {
-//!         println!("{} from node {}: {:?}", order.sequence, order.publisher, order.bytes);
+//!     match subscriber.next().await? {
+//!         Event::Order(order) if !(order.repeat || order.expired || order.is_blank()) => {
+//!             println!("{} from node {}: {:?}", order.sequence, order.publisher, order.bytes);
+//!         }
+//!         // Some orders are missing, or some that were printed will never count.
+//!         lost @ (Event::Gap { .. } | Event::Abandoned { .. }) => return Err(format!("{lost:?}").into()),
+//!         _ => {}
 //!     }
 //! }
 //! # }

@@ -4,6 +4,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 use std::path::Path;
+use std::time::Duration;
 use std::{fmt, fs};
 
 use evencast_types::{NodeId, WriterName};
@@ -20,6 +21,8 @@ pub type EngineName = WriterName;
 
 /// So many of an engine's newest snapshots stay in a folder.
 const KEPT: usize = 8;
+/// A draft of this age was left by a crash.
+const DEAD_DRAFT: Duration = Duration::from_secs(3600);
 /// The search reads this many of the last blocks, and then twice as many before those, up to about two busy hours.
 const FIRST_SEARCHED: u64 = 128;
 const MOST_SEARCHED: u64 = 1 << 17;
@@ -98,6 +101,14 @@ pub enum RestoreError {
     NotKept(u64),
 }
 
+/// Another replica may have deleted the file.
+fn unless_gone<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
+    match outcome {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        other => other.map(Some),
+    }
+}
+
 impl Snapshot {
     /// `bytes` are the engine's state after the block with that number and hash. Every replica must make the same.
     pub fn new(engine: EngineName, block: u64, hash: BlockHash, bytes: Vec<u8>) -> Self {
@@ -105,23 +116,31 @@ impl Snapshot {
         Self { attestation: Attestation { block, hash, name }, bytes }
     }
 
-    /// Writes it where an archive serves it from, and deletes the engine's older ones.
+    /// Writes it where an archive serves it from, and deletes the engine's older ones. Replicas may share the folder.
     pub fn keep(&self, folder: &Path) -> io::Result<()> {
         let name = self.attestation.name;
-        let draft = folder.join(format!("{}.draft", name.engine));
+        let draft = folder.join(format!("{}.{:016x}.draft", name.engine, rand::random::<u64>()));
         let mut file = fs::File::create(&draft)?;
-        file.write_all(&self.bytes).and_then(|()| file.sync_all())?;
-        fs::rename(draft, folder.join(name.to_string()))?;
-        let mut own = Vec::new();
+        file.write_all(&self.bytes)
+            .and_then(|()| file.sync_all())
+            .and_then(|()| fs::rename(&draft, folder.join(name.to_string())))
+            .inspect_err(|_| drop(fs::remove_file(&draft)))?;
+        let (mut own, ending, beginning) =
+            (Vec::new(), format!(".{}", name.engine), format!("{}.", name.engine));
         for entry in fs::read_dir(folder)?.collect::<Result<Vec<_>, _>>()? {
-            let parts =
-                entry.file_name().to_str().and_then(|it| it.split_at_checked(64)).map(|it| it.1.to_owned());
-            if parts == Some(format!(".{}", name.engine)) {
-                own.push((entry.metadata()?.modified()?, entry.path()));
+            let Ok(file_name) = entry.file_name().into_string() else { continue };
+            let Some(modified) = unless_gone(entry.metadata().and_then(|it| it.modified()))? else {
+                continue;
+            };
+            let is_a_draft = file_name.starts_with(&beginning) && file_name.ends_with(".draft");
+            if file_name.get(64..) == Some(&ending) {
+                own.push((modified, entry.path()));
+            } else if is_a_draft && modified.elapsed().is_ok_and(|age| age > DEAD_DRAFT) {
+                unless_gone(fs::remove_file(entry.path()))?;
             }
         }
         own.sort();
-        own.iter().rev().skip(KEPT).try_for_each(|it| fs::remove_file(&it.1))
+        own.iter().rev().skip(KEPT).try_for_each(|it| unless_gone(fs::remove_file(&it.1)).map(drop))
     }
 
     /// The newest that over a third of the clerks attest, and that the target has. None if they attest none lately.

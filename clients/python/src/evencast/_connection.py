@@ -12,6 +12,7 @@ from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from enum import IntEnum
+from pathlib import Path
 from typing import TypeAlias, TypeGuard
 
 from . import _sigpipe, _tls, _wire
@@ -39,6 +40,13 @@ class Target:
     credential: str | None = field(repr=False)
     silence_limit_s: float
     ca_file: _tls.CaFile = None
+
+    def __post_init__(self) -> None:
+        if self.credential is None and (file := os.environ.get("EVENCAST_CREDENTIAL_FILE")):
+            try:
+                object.__setattr__(self, "credential", Path(file).read_text("utf-8-sig").strip())
+            except OSError as error:
+                raise ValueError(f"cannot read EVENCAST_CREDENTIAL_FILE: {error}") from None
 
     def endpoints(self) -> list[str]:
         if not (self.endpoint is None or isinstance(self.endpoint, str)):

@@ -1,6 +1,6 @@
 """What can go wrong, beyond the `OSError` of a first connection that fails."""
 
-from ._events import Refusal
+from ._events import Abandoned, Gap, Refusal
 
 
 class EvencastError(Exception):
@@ -23,6 +23,23 @@ class Diverged(Rejected):
             f"diverged: the subscriber has read orders of node {self.publisher} that do not stand here, and"
             " its cursor cannot say what to undo; drop that node's orders from your state and its entries"
             " from the cursor, and resume"
+        )
+
+
+class LostOrders(EvencastError):
+    """`Subscriber.orders` has come to orders that are missing, or that it gave and that will never count."""
+
+    @property
+    def event(self) -> Gap | Abandoned:
+        event: Gap | Abandoned = self.args[0]
+        return event
+
+    def __str__(self) -> str:
+        it = self.event
+        fate = "may be missing" if isinstance(it, Gap) else "were abandoned, and will never count"
+        return (
+            f"node {it.publisher}'s orders from {it.start} up to {it.end} {fate}; to handle that, iterate"
+            " over the subscriber itself, or else pass ignore_losses=True"
         )
 
 

@@ -4,9 +4,10 @@ import hashlib
 import heapq
 import os
 import re
+import time
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Mapping
-from contextlib import closing
+from contextlib import closing, suppress
 from dataclasses import dataclass, field
 from functools import cached_property
 from pathlib import Path
@@ -27,6 +28,8 @@ _ATTESTATION = re.compile(
     _PREFIX + rb"(%b) (0|[1-9]\d{0,18}) ([0-9a-f]{64}) ([0-9a-f]{64})" % _ENGINE.encode()
 )
 _KEPT = 8
+# A draft of this age was left by a crash.
+_DEAD_DRAFT_S = 3600
 # The search reads this many of the last blocks, and then twice as many, up to about two busy hours.
 _FIRST_SEARCHED = 128
 _MOST_SEARCHED = 1 << 17
@@ -67,16 +70,28 @@ class Snapshot:
         return {by for by, it in _claims(self.engine, block.orders) if it[:2] == own[:2] and it != own}
 
     def keep(self, folder: str | os.PathLike[str]) -> None:
-        """Writes it where an archive serves it from, and deletes the engine's older ones."""
-        draft = Path(folder, f"{self.engine}.draft")
-        with draft.open("wb") as file:
-            file.write(self.data)
-            file.flush()
-            os.fsync(file.fileno())
-        draft.replace(Path(folder, f"{self.sha256}.{self.engine}"))
-        own = [it for it in Path(folder).iterdir() if it.name[64:] == f".{self.engine}"]
-        for old in sorted(own, key=lambda it: it.stat().st_mtime_ns)[:-_KEPT]:
-            old.unlink()
+        """Writes it where an archive serves it from, and deletes the engine's older ones.
+
+        Replicas may share the folder.
+        """
+        draft = Path(folder, f"{self.engine}.{os.urandom(8).hex()}.draft")
+        try:
+            with draft.open("wb") as file:
+                file.write(self.data)
+                file.flush()
+                os.fsync(file.fileno())
+            draft.replace(Path(folder, f"{self.sha256}.{self.engine}"))
+        finally:
+            draft.unlink(missing_ok=True)
+        own = []
+        for it in Path(folder).iterdir():
+            with suppress(FileNotFoundError):
+                if it.name[64:] == f".{self.engine}":
+                    own.append((it.stat().st_mtime_ns, it))
+                elif it.match(f"{self.engine}.*.draft") and it.stat().st_mtime < time.time() - _DEAD_DRAFT_S:
+                    it.unlink()
+        for _, old in sorted(own)[:-_KEPT]:
+            old.unlink(missing_ok=True)
 
     @classmethod
     def restore(

@@ -9,8 +9,8 @@ from . import _wire
 from ._connection import Connection, Endpoints, Target, is_the_nodes
 from ._cursor import Cursor
 from ._endpoints import Nodes
-from ._errors import Diverged, Rejected
-from ._events import Abandoned, Disconnected, Event, Health, Heartbeat, Live, Order, Superseded
+from ._errors import Diverged, LostOrders, Rejected
+from ._events import Abandoned, Disconnected, Event, Gap, Health, Heartbeat, Live, Order, Superseded
 from ._node_clock import NodeClock, SteadyClock
 from ._tls import CaFile
 
@@ -96,12 +96,22 @@ class Subscriber:
             return event
         raise StopAsyncIteration
 
-    def orders(self) -> Iterator[Order]:
-        """The orders alone, each once. This hides abandonments, gaps and all other news."""
+    def orders(self, *, with_expired: bool = False, ignore_losses: bool = False) -> Iterator[Order]:
+        """The orders alone, each once, and none that is marked `expired`.
+
+        It raises `LostOrders` at a `Gap` or an `Abandoned`. Another call goes on from there, but never gives
+        an order again, so a program that undoes orders must iterate over the subscriber itself.
+        """
+        # No call comes between an event and its telling, since a signal's handler could run there.
+        lost = LostOrders()
         while event := self.receive():
-            # Not `isinstance`, since a signal's handler could run after that call, and lose the order.
-            if event.__class__ is Order and not (event.repeat or (event.writer and not event.data)):
-                yield event
+            if event.__class__ is Order:
+                is_stale = event.expired and not with_expired
+                if not (is_stale or event.repeat or (event.writer and not event.data)):
+                    yield event
+            elif event.__class__ in (Gap, Abandoned) and not ignore_losses:
+                lost.args = (event,)
+                raise lost
 
     def receive(self, timeout_s: float | None = None) -> Event | None:
         """The next event, or `None` once the timeout is over or the subscriber is closed."""

@@ -1,7 +1,7 @@
 // Runs the JavaScript library against a WebSocket and a clock that a test scripts. It prints nothing unless it fails.
 
 import assert from "node:assert/strict";
-import { OutcomeUnknown, Rejected, Subscriber, Writer } from "../../javascript/evencast.js";
+import { LostOrders, OutcomeUnknown, Rejected, Subscriber, Writer } from "../../javascript/evencast.js";
 
 let nowMs = 0;
 Date.now = performance.now = () => nowMs;
@@ -116,6 +116,30 @@ const cases = {
     assert.fail("no order gets through");
   },
 
+  async orders_hides_no_loss_and_gives_no_expired_order_unless_asked() {
+    const order = (text, more) => ({ type: "order", text, arrival: "late", instant_ns: 0, ...more });
+    const stretch = (type) => ({ type, publisher: 7, from: 0, to: 1 });
+    for (const [asked, expected] of [
+      [{}, ["gap", "first", "abandoned", "last"]],
+      [{ withExpired: true, ignoreLosses: true }, ["stale", "first", "last"]],
+    ]) {
+      const connecting = Subscriber.connect("ws://127.0.0.1:1", options);
+      await settled();
+      await Node.last.say({ type: "bookmark", text: "{}" }, stretch("gap"), order("stale", { expired: true }));
+      await Node.last.say(order("first"), stretch("superseded"), stretch("abandoned"), order("last"));
+      const [subscriber, told] = [await connecting, []];
+      while (told.at(-1) !== "last") {
+        try {
+          for await (const { text } of subscriber.orders(asked)) if (told.push(text) && text === "last") break;
+        } catch (error) {
+          assert.ok(error instanceof LostOrders);
+          told.push(error.event.type);
+        }
+      }
+      assert.deepEqual(told, expected);
+    }
+  },
+
   async a_far_subscriber_is_not_told_on_time() {
     for (const [wayMs, arrival] of [[1, "on_time"], [50, "late"]]) {
       const connecting = Subscriber.connect("ws://127.0.0.1:1", options);
@@ -131,5 +155,5 @@ const cases = {
   },
 };
 
-await cases[process.argv[1]]();
+await cases[process.argv[2]]();
 process.exit();
