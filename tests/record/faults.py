@@ -7,9 +7,11 @@ import signal
 import time
 from pathlib import Path
 
+import rig
 from clients import serve
 from disks import drop_unsynced, spoil_tape
 from rig import (
+    BINARY,
     apart,
     block,
     ec,
@@ -33,6 +35,7 @@ from run import KEEPER, OPTIONS, OUT, THREADS, N, now, recorder, rng
 
 log, members, bare, backups, absent = recorder("faults", 1), list(range(1, N + 1)), set(), set(), {}
 named_clerks, LEAST_CLERKS = members[:], int(OPTIONS["least_clerks"])
+still_old = set(members if OPTIONS["old"] else ())
 # By how many wires the venue, and the release that nodes start, are ahead of the binary's own.
 wires_ahead = {"venue": 0, "release": 0}
 
@@ -61,7 +64,9 @@ def down(*some, how=signal.SIGKILL):
 def up(*some, **env):
     for n in some:
         lag = {"LAG_MS": OPTIONS["lag"]} if "lag" in OPTIONS and n <= 3 else {}
+        rig.BINARY = OPTIONS["old"] if n in still_old else BINARY
         start(n, **host(n), **lag, **env, EVENCAST_TEST_WIRES_AHEAD=str(wires_ahead["release"]))
+    rig.BINARY = BINARY
     fault("up", some)
 
 
@@ -192,6 +197,68 @@ def go_stale(n):
     hand_out(n), net(), [retire(it) for it in gone]
 
 
+def clerks_now():
+    return [it for it in named_clerks if it in members]
+
+
+def stop_the_tape(seconds, meanwhile):
+    """Over a third of the clerks are killed, paused or cut off. One clerk may be killed in the backlog."""
+    some = rng.sample(clerks_now(), rng.randint(len(clerks_now()) // 3 + 1, len(clerks_now())))
+    leaves, returns = rng.choice(
+        (
+            (lambda: down(*some), lambda: up(*some)),
+            (lambda: (fault("pause", some), pause(*some)), lambda: (resume(*some), fault("resume", some))),
+            (lambda: net(apart(some, members)), net),
+            (lambda: net(apart(some, rest(*some))), net),
+        )
+    )
+    (
+        fault("outage", some),
+        leaves(),
+        time.sleep(seconds / 2),
+        meanwhile(some),
+        time.sleep(seconds / 2),
+        returns(),
+    )
+    for _ in range(rng.choice((0, 1, 1, 3))):
+        nap(0, 1.5), down(n := rng.choice(clerks_now())), nap(0, 0.5), up(n)
+
+
+def restart_many(some):
+    """Members that are no clerks can all lose their disks at once."""
+    down(*some), [lose(it) for it in some if it not in named_clerks and rng.random() < 0.3], up(*some)
+
+
+def rename_firm():
+    firm = rng.sample(members[:2], 2) + rng.sample(members[2:], rng.randint(0, 1))
+    rng.shuffle(firm), fault("firm", firm), change("firm", *[f"n{it}" for it in firm])
+
+
+def remove_apart():
+    """A member is removed during a partition, and the roster is known on one side only."""
+    side = rng.sample(members, rng.randint(1, len(members) // 2))
+    net(apart(side, rest(*side))), nap(0, 4)
+    remove(n := rng.choice(members[2:])), nap(2.5, 6), net(), nap(0, 4), retire(n)
+
+
+def restart_the_tape(gives_up):
+    """At its end, or at the end of one member that was cut off while the others went on."""
+    side = [rng.choice(members)] if gives_up else members
+    net(apart(side, members)), nap(2, 5)
+    if gives_up and rng.random() < 0.5:  # an opening is given up too
+        down(n := rng.choice(rest(*side))), up(n), nap(2, 4)
+    ends = [it for n in side if (it := status(n).get("tape"))]
+    if not ends or bare and not all(map(is_ready, bare & {*members})):
+        return net()
+    end = max(ends, key=lambda it: it["next"])
+    stopped = rng.sample(rest(*side), rng.randint(0, len(rest(*side))))
+    down(*stopped), fault("given-up" if gives_up else "restarted", end["next"])
+    change("restart-tape", end["next"], end["hash"], *[it for it in [end.get("committee")] if it is not None])
+    if gives_up and stopped and rng.random() < 0.6 and may_lose(n := min(stopped)):
+        lose(n)
+    hand_out(*members), time.sleep(2.5), net(), nap(0, 2), up(*stopped)
+
+
 def play(kind):
     n = pick()
     few = list({n, *rng.sample(members, rng.randint(0, len(members) // 2))} - {KEEPER})
@@ -234,6 +301,30 @@ def play(kind):
         )
         leaves(), fault("firm", firm), change("firm", *[f"n{it}" for it in firm], away=n)
         nap(1, 12), returns()
+    elif kind == "outage":
+        stop_the_tape(
+            rng.choice((2, 5, 12, 25)),
+            lambda some: rng.choice(
+                (
+                    tuple,
+                    lambda: restart_many(rng.sample(rest(*some), len(rest(*some)) // 2)),
+                    rename_firm if OPTIONS["writers"] == "1" else tuple,
+                )
+            )(),
+        )
+    elif kind in ("restart", "give-up"):
+        restart_the_tape(kind == "give-up")
+    elif kind == "many":
+        for _ in range(rng.choice((1, 2, 4))):
+            restart_many(rest(*clerks_now()[: rng.choice((3, 99))]) or few), nap(0, 1.5)
+    elif kind == "remove-apart" and len(members) > 4 and may_lose(0):
+        remove_apart()
+    elif kind == "remove-bare" and len(members) > 4 and may_lose(n):
+        down(n), lose(n), up(n), nap(0, 1)
+        remove(n := rng.choice([it for it in members[2:] if it != n])), nap(2.5, 4), retire(n)
+    elif kind == "upgrade" and still_old:
+        still_old.remove(n := rng.choice(sorted(still_old))), fault("upgraded", n)
+        n in members and (down(n, how=rng.choice((signal.SIGTERM, signal.SIGKILL))), up(n))
     elif kind == "clock":
         fault("clock", n, off := rng.choice((0, 0, 0.3, -0.3, 8, -8, 200, -200))), host(n, clock=off)
     elif kind in ("disk", "unreadable"):

@@ -108,6 +108,12 @@ def play(kind, n):
         rig.kill(n), os.rename("new.key", f"{n}.key"), start(n)
     elif kind == "clerks":
         enact("clerks", *[f"n{it}" for it in rng.sample(members, rng.randint(4, len(members)))])
+    elif kind in ("backlog", "outage"):  # the publishers, or all, have no quorum for a while
+        side = [1, 2] if kind == "backlog" else members
+        rig.block(rig.apart(side, members if kind == "outage" else members[2:]))
+        time.sleep(rng.uniform(5, float(OPTIONS.get("longest", 25)))), rig.block()
+        for _ in range(rng.choice((0, 1, 3))):
+            time.sleep(rng.uniform(0, 1.5)), rig.kill(n := rng.choice(members)), start(n)
     elif kind == "away":
         rig.kill(n := members[-1]), time.sleep(30), start(n)
     elif kind == "calm":

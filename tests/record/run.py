@@ -36,6 +36,7 @@ OPTIONS = {
     "archive": "0",
     "auction": "0",
     "threads": "0",
+    "old": "",
     "command": BINARY,
 } | dict(it.split("=") for it in sys.argv[3:])
 OUT, N, RATE, rng = (
