@@ -140,6 +140,14 @@ pub(super) struct Search {
 pub(super) struct Found {
     /// The nearest posts that are fit and can serve, the best first.
     pub ready: Nearest,
+    pub rivals: Rivals,
+    /// The same for a post that no other site's members can delay. It is preferred to those that they can, and must not
+    /// pass for their stand-in.
+    pub rivals_of_a_twin: Rivals,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Rivals {
     /// No post, fit or not, is likely to be nearer than this.
     pub nearest_us: u32,
     /// The same if the peer's echoes are honest.
@@ -329,12 +337,15 @@ impl Search {
         let seen = posts.iter().filter_map(|post| Some((self.sighting(post.number).last_us?, post)));
         let untimed = guesses.iter().map(|&(us, post)| (self.untimed_us(post, us), post));
         let counted = seen.chain(untimed).filter(|(_, post)| post.counts);
-        let by_echo = |(us, post): (u32, &Prospect)| us.max(self.sighting(post.number).echo_us.unwrap_or(0));
-        Found {
-            ready,
-            nearest_us: counted.clone().map(|(us, _)| us).min().unwrap_or(u32::MAX),
-            seems_us: counted.map(by_echo).min().unwrap_or(u32::MAX),
+        let mut found = [Rivals { nearest_us: u32::MAX, seems_us: u32::MAX }; 2];
+        for (us, post) in counted {
+            let by_echo = us.max(self.sighting(post.number).echo_us.unwrap_or(0));
+            for (rivals, handicap_us) in found.iter_mut().zip([0, exposure_us(post.shared_site, self.site)]) {
+                rivals.nearest_us = rivals.nearest_us.min(us.saturating_add(handicap_us));
+                rivals.seems_us = rivals.seems_us.min(by_echo.saturating_add(handicap_us));
+            }
         }
+        Found { ready, rivals: found[0], rivals_of_a_twin: found[1] }
     }
 
     /// Gives the next turn to a post whose old figure the others' no longer bear out. Such turns alternate with those of

@@ -12,11 +12,12 @@ use rand::Rng;
 use smallvec::SmallVec;
 
 use super::grants::Grants;
-use super::search::{Found, Nearest, Search, TIE_US, Terms};
+use super::search::{Found, Nearest, Prospect, Rivals, Search, TIE_US, Terms};
 use super::{Fallback, FleetPlan};
 use crate::post::PostNumber;
 use crate::post::clock::micros;
 use crate::post::message::Leg;
+use crate::post::siting::exposure_us;
 
 /// A post serves unless the owner is nearer by this much, which spares the owner's link.
 const OWNER_HANDICAP_US: u32 = 1000;
@@ -119,7 +120,7 @@ impl Ward {
         rng: &mut impl Rng,
     ) -> Placing {
         let own_us = own.map_or(u32::MAX, |own| own.us);
-        let Found { mut ready, nearest_us, seems_us } = self.search.advance(terms, self.bearing_us());
+        let Found { mut ready, rivals, rivals_of_a_twin } = self.search.advance(terms, self.bearing_us());
         let own_rank_us = own_us.saturating_add(OWNER_HANDICAP_US).saturating_add(terms.own_queue_us);
         // A peer can feign a shortfall, so a post that takes it over for that is still a stand-in.
         let beats_a_shortfall_us = if terms.is_surely_dense { u32::MAX } else { NEAR_US };
@@ -130,6 +131,10 @@ impl Ward {
         let server = self.choose(terms, ready, rng);
         let leg_us =
             server.and_then(|post| self.search.figure_us(post)).or(own.map(|own| own.us)).unwrap_or(0);
+        let is_twin =
+            |it: &Prospect| Some(it.number) == server && exposure_us(it.shared_site, self.search.site) == 0;
+        let Rivals { nearest_us, seems_us } =
+            if terms.posts.iter().any(is_twin) { rivals_of_a_twin } else { rivals };
         let is_beyond = |us: u32| leg_us > us.min(own_rank_us).saturating_add(TIE_US);
         let is_stand_in = is_beyond(nearest_us);
         // Its figure may come at any moment, and has not been weighed against the others'.
@@ -165,7 +170,7 @@ impl Ward {
             _ if is_short(reach_us) => Some(Lateness::Far),
             _ => server.filter(|&post| self.search.is_rough(post)).map(|_| Lateness::Rough),
         };
-        let is_near = nearest_us.min(own_us) <= NEAR_US.saturating_add(last_link_us);
+        let is_near = rivals.nearest_us.min(own_us) <= NEAR_US.saturating_add(last_link_us);
         Placing { server, most_credit_us, leg_us, is_near, is_stand_in, lateness }
     }
 
@@ -186,5 +191,76 @@ impl Ward {
         ready.iter().for_each(|&post| self.grants.add(terms.now, post, rng));
         self.ready = ready;
         server
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use evencast_types::{Member, PublicKey, Roster, Rules};
+    use rand::SeedableRng;
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+    use crate::post::message::Figure;
+    use crate::post::siblings::Geometry;
+    use crate::wire::Frame;
+
+    const FAR_US: u32 = 20_000;
+
+    /// The first post stands among another site's members, and the second is so much farther from the peer.
+    fn place_with(farther_us: u32, is_second_shared: bool, is_first_fit: bool) -> Placing {
+        let (keys, address) = (vec![PublicKey([1; 32])], "192.0.2.1:7400".parse().unwrap());
+        let member = Member { id: NodeId(0), name: "a".into(), keys, address, gateway: None };
+        let roster = Roster::new("test".into(), [7; 32], Rules::default(), vec![member], Vec::new()).unwrap();
+        let posts = [0, 1].map(|number| Prospect {
+            shared_site: (number == 0 || is_second_shared).then_some(Ipv4Addr::new(198, 51, 100, number)),
+            number: PostNumber(number),
+            is_linked: true,
+            is_fit: number == 1 || is_first_fit,
+            counts: true,
+            distance_us: None,
+            inside_us: None,
+            queue_us: 0,
+        });
+        let mut ward = Ward::default();
+        ward.search.site = Some(*address.ip());
+        for (post, us) in posts.iter().zip([FAR_US, FAR_US + farther_us]) {
+            let leg = Some(Leg { us, is_lopsided: false, is_rough: false });
+            ward.search.set_figure(post.number, Figure { leg, echo_us: Some(us) });
+        }
+        let terms = Terms {
+            now: Instant::ZERO,
+            roster: &roster,
+            plan: &FleetPlan::default(),
+            posts: &posts,
+            geometry: &Geometry::default(),
+            patience: Duration::from_secs(5),
+            is_searching: false,
+            own_queue_us: 0,
+            is_dense: false,
+            is_surely_dense: false,
+        };
+        let mut rng = ChaCha8Rng::seed_from_u64(1);
+        ward.place(&terms, NodeId(0), None, &mut rng);
+        let Some(Frame::Delegate { serial, .. }) = ward.grants.poll_frame(terms.now) else { panic!() };
+        ward.grants.handle_leased(terms.now, serial, &[0, 1]);
+        ward.place(&terms, NodeId(0), None, &mut rng)
+    }
+
+    #[test]
+    fn a_twin_that_takes_a_peer_over_is_no_stand_in() {
+        for farther_us in (0..2000).step_by(10) {
+            let placing = place_with(farther_us, false, true);
+            assert_eq!(placing.server, Some(PostNumber(u8::from(farther_us < 800))));
+            assert!(!placing.is_stand_in, "{farther_us} us farther");
+        }
+    }
+
+    #[test]
+    fn a_post_that_would_not_have_been_chosen_is_a_stand_in() {
+        assert!(place_with(1400, false, false).is_stand_in);
+        assert!(place_with(600, true, false).is_stand_in);
     }
 }
