@@ -8,7 +8,7 @@ A model found it by reading, and showed it on unchanged daemons with [one false 
 
 **Elsewhere, by reading.** `Diverged` drops the connection for one publisher's sake too. The member chooses the node and the moment, so it can blind a rival's traders just when it matters.
 
-**The fix.** While its tape runs, a node tells a subscriber of an opening only once that is final. An honest publisher takes no order before then. The publisher's later batches wait behind the opening, as they do for a firm. An opening that is released goes before the log's next records, so the first order after an honest start is still live, unless this node's tape lags ([200.3](200.3-a-held-opening-delays-honest-orders.md)). The libraries are unchanged, so those of 0.5.0 gain too.
+**The fix.** While its tape runs, a node tells a subscriber of an opening only once that is final. An honest publisher takes no order before then. The publisher's later batches wait behind the opening, as they do for a firm. That delayed honest orders where the node's tape lagged, so an opening is now also shown once its member builds on it, unless that member has lied before ([200.3](200.3-a-held-opening-delays-honest-orders.md)). The libraries are unchanged, so those of 0.5.0 gain too.
 
 We weighed two other ways. A client could skip the new subscription when the abandoned jump passed over nothing, but the member can make it pass over something. A request that moves one publisher on an open connection would have changed the API and three libraries.
 

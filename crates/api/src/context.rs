@@ -13,6 +13,7 @@ use mio::Registry;
 use crate::access::Gate;
 use crate::acks::Watermarks;
 use crate::counters::Tally;
+use crate::early_openings::EarlyOpenings;
 use crate::encoded::Encoded;
 use crate::finality::FinalEnds;
 use crate::mail::{Question, Submission};
@@ -46,6 +47,7 @@ pub struct Context {
     pub woke_at: Option<Instant>,
     pub writer_facts: Arc<WriterFacts>,
     pub final_ends: Arc<FinalEnds>,
+    pub early_openings: Arc<EarlyOpenings>,
     pub encoded: Arc<Encoded>,
     pub registry: Registry,
     pub welcome: Welcome,

@@ -11,6 +11,7 @@ mod budget;
 mod connection;
 mod context;
 mod counters;
+mod early_openings;
 mod encoded;
 mod feed;
 mod finality;

@@ -115,6 +115,7 @@ impl Server {
             venue_clock: Arc::clone(&settings.tape.clock),
             writer_facts: Arc::clone(&shared.writer_facts),
             final_ends: Arc::clone(&shared.final_ends),
+            early_openings: Arc::default(),
             encoded: Arc::default(),
             registry: poll.registry().try_clone()?,
             welcome: Welcome { version: VERSION, node: settings.node, venue: settings.roster.name().into() },

@@ -8,6 +8,7 @@ use evencast_types::Roster;
 
 use crate::context::Context;
 use crate::counters::Tally;
+use crate::early_openings::EarlyOpenings;
 use crate::encoded::Encoded;
 use crate::finality::FinalEnds;
 use crate::tape::VenueClock;
@@ -21,6 +22,7 @@ pub struct Sources {
     pub venue_clock: VenueClock,
     pub writer_facts: Arc<WriterFacts>,
     pub final_ends: Arc<FinalEnds>,
+    pub early_openings: Arc<EarlyOpenings>,
     pub encoded: Arc<Encoded>,
 }
 
@@ -34,6 +36,7 @@ impl Sources {
             venue_clock: Arc::clone(&context.venue_clock),
             writer_facts: Arc::clone(&context.writer_facts),
             final_ends: Arc::clone(&context.final_ends),
+            early_openings: Arc::clone(&context.early_openings),
             encoded: Arc::clone(&context.encoded),
         }
     }

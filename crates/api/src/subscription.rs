@@ -226,13 +226,15 @@ impl Subscription {
 
     /// Gets the next records that may be shown.
     fn read(&mut self) -> Result<(), Halt> {
+        // A publisher catches up from the log, which lacks what was taken ahead.
+        let is_ahead = !self.records.is_empty();
         self.read_tail()?;
-        let openings = self.withheld.take_openings(&self.feed);
         let mut are_shown = self.are_shown.drain(..);
-        self.records.retain(|it| are_shown.next().unwrap_or(true) && self.withheld.admit(it, &self.feed));
-        self.records.splice(..0, openings);
+        self.records.retain(|_| are_shown.next().unwrap_or(true));
+        self.withheld.sift(&mut self.records, &self.feed);
         // Any other record may move the position from which a publisher catches up.
-        if self.withheld.is_due() && self.records.iter().all(|it| matches!(it, Record::Batch { .. })) {
+        let keeps_positions = || self.records.iter().all(|it| matches!(it, Record::Batch { .. }));
+        if !is_ahead && self.withheld.is_due() && keeps_positions() {
             let read = self.withheld.catch_up(&mut self.records, &self.feed, (self.clock)().wall);
             if read.is_err() && self.records.is_empty() {
                 return Err(Halt::Unreadable);

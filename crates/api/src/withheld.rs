@@ -4,18 +4,20 @@
 //!
 //! Any subscriber waits in the same way for a writer's order whose firm the node's tape has yet to show.
 //!
-//! And it waits for an opening until that is on the tape, as the publisher itself does. A subscriber that has followed an
-//! opening which is then given up must subscribe anew, and a false member could make it do so all the time.
+//! And it waits for an opening until that is on the tape, or its publisher [has built on it](EarlyOpenings). A subscriber
+//! that has followed an opening which is then given up must subscribe anew, and a false member could make it do so all
+//! the time.
 
 use std::sync::Arc;
 
 use evencast_client::{Event, Positions};
-use evencast_proto::batch::{Batch, Place};
+use evencast_proto::batch::{Batch, Header};
 use evencast_proto::store::{Record, Unreadable};
 use evencast_store::Reader;
 use evencast_types::{Act, Arrival, NodeId, Sequence, WallTime, WriterName, WriterTag};
 use rustc_hash::FxHashMap;
 
+use crate::early_openings::EarlyOpenings;
 use crate::feed::Feed;
 use crate::finality::FinalEnds;
 use crate::sources::Sources;
@@ -36,8 +38,8 @@ enum Wait {
     Opening {
         /// Where the publisher's chain ended on the tape when the wait began.
         taped: u64,
-        /// The opening's own, unless later batches have been held behind it.
-        place: Option<Place>,
+        /// The opening, unless anything has been held behind it.
+        lone: Option<Batch>,
     },
 }
 
@@ -47,6 +49,9 @@ pub struct Withheld {
     log: Reader,
     tape: evencast_replica::Reader,
     final_ends: Arc<FinalEnds>,
+    early_openings: Arc<EarlyOpenings>,
+    /// Where each publisher's last epoch begins that the subscriber has followed on that publisher's word.
+    followed: FxHashMap<NodeId, u64>,
     /// What the subscriber read before it came, and cannot account for. Any of it may be a first copy.
     unknown: Vec<Doubt>,
     /// The last turn that each publisher has shown of a writer. None if the subscriber keeps track of that itself.
@@ -63,6 +68,8 @@ impl Withheld {
             log: sources.log.clone(),
             tape: sources.tape.clone(),
             final_ends: Arc::clone(&sources.final_ends),
+            early_openings: Arc::clone(&sources.early_openings),
+            followed: FxHashMap::default(),
             unknown: unknown.into_iter().collect(),
             shown: (!matches_copies).then(FxHashMap::default),
             held: FxHashMap::default(),
@@ -77,33 +84,79 @@ impl Withheld {
         })
     }
 
-    /// The openings that the tape has just got, with nothing held behind them. They go before the tail's next records,
-    /// so that their publishers' first orders are live. It may read the disk.
-    pub fn take_openings(&mut self, feed: &Feed) -> Vec<Record> {
+    /// Takes out of the tail's records those that may not be shown yet, which [`catch_up`](Self::catch_up) gives later.
+    /// Puts in the openings that wait no longer, so that their publishers' first orders are live. It may read the disk.
+    pub fn sift(&mut self, records: &mut Vec<Record>, feed: &Feed) {
+        let mut openings = Vec::from_iter(self.take_final_openings(feed).into_iter().map(|it| (0, it)));
+        let mut kept = 0;
+        records.retain(|record| {
+            openings.extend(self.take_opening_before(record).map(|it| (kept, it)));
+            let is_shown = self.admit(record, feed);
+            kept += usize::from(is_shown);
+            is_shown
+        });
+        for (index, batch) in openings.into_iter().rev() {
+            let arrived = (self.clock)().wall;
+            records.insert(index, Record::Batch { batch, arrived, arrival: Arrival::Replayed });
+        }
+    }
+
+    /// The openings that the tape has just got, with nothing held behind them.
+    fn take_final_openings(&mut self, feed: &Feed) -> Vec<Batch> {
         let mut openings = Vec::new();
         self.held.retain(|&publisher, awaited| {
             let end = self.final_ends.of(publisher);
-            let Some(Wait::Opening { place, .. }) =
+            let Some(Wait::Opening { lone: Some(opening), .. }) =
                 awaited.take_if(|it| matches!(*it, Wait::Opening { taped, .. } if taped != end))
             else {
                 return true;
             };
             let next = self.log.batch_after(publisher, Sequence(feed.position(publisher))).ok().flatten();
-            let is_it = |it: &Batch| Some(it.receipt().place()) == place && it.header().end().0 <= end;
-            let Some(batch) = next.filter(is_it) else { return true };
-            openings.push(Record::Batch { batch, arrived: (self.clock)().wall, arrival: Arrival::Replayed });
+            if next.is_none_or(|it| it.hash() != opening.hash()) {
+                return true;
+            }
+            if end < opening.header().end().0 {
+                *awaited = Some(Wait::Opening { taped: end, lone: Some(opening) });
+                return true;
+            }
+            openings.push(opening);
             false
         });
         openings
     }
 
-    /// Whether a record of the log's tail may be shown now. If not, [`catch_up`](Self::catch_up) gives it later.
+    /// The lone opening that this record builds on, if that may be shown for it.
+    fn take_opening_before(&mut self, record: &Record) -> Option<Batch> {
+        let Record::Batch { batch, .. } = record else { return None };
+        let (header, publisher) = (batch.header(), batch.header().publisher);
+        let awaited = self.held.get_mut(&publisher)?;
+        let Some(Wait::Opening { lone, .. }) = awaited else { return None };
+        let opening = lone.take()?;
+        if header.previous == opening.receipt().place() {
+            if self.early_openings.allow(opening.header(), self.final_ends.of(publisher)) {
+                self.held.remove(&publisher);
+                return Some(opening);
+            }
+        } else if header.passes_over(opening.header().end()) {
+            self.held.remove(&publisher);
+        } else {
+            // The log knows what the chain has become.
+            *awaited = None;
+        }
+        None
+    }
+
+    /// Whether a record of the log's tail may be shown now.
     pub fn admit(&mut self, record: &Record, feed: &Feed) -> bool {
         let publisher = match (record, record.closes()) {
             (Record::Batch { batch, arrived, .. }, _)
                 if !self.held.contains_key(&batch.header().publisher) =>
             {
-                return self.admit_batch(batch, *arrived, feed);
+                let Some(taped) = self.awaits_tape(batch.header(), feed) else {
+                    return self.admit_orders(batch, *arrived, feed);
+                };
+                self.hold_opening(batch, taped, true);
+                return false;
             }
             (Record::Batch { batch, .. }, _) => batch.header().publisher,
             (_, Some((publisher, end)))
@@ -113,29 +166,29 @@ impl Withheld {
             }
             _ => return true,
         };
-        self.note_more_held(publisher);
+        // The publisher must then catch up from the log, and not from its opening alone.
+        if let Some(Some(Wait::Opening { lone, .. })) = self.held.get_mut(&publisher) {
+            *lone = None;
+        }
         false
     }
 
-    /// The publisher must then catch up from the log, and not from its opening alone.
-    fn note_more_held(&mut self, publisher: NodeId) {
-        if let Some(Some(Wait::Opening { place, .. })) = self.held.get_mut(&publisher) {
-            *place = None;
-        }
+    /// Where its chain ends on the tape, if this is an opening that the tape has yet to reach.
+    fn awaits_tape(&self, header: &Header, feed: &Feed) -> Option<u64> {
+        let publisher = header.publisher;
+        let taped = header.is_opening().then(|| self.final_ends.of(publisher))?;
+        (taped.max(feed.position(publisher)) < header.end().0 && self.may_be_taped_soon(publisher))
+            .then_some(taped)
     }
 
-    fn admit_batch(&mut self, batch: &Batch, arrived: WallTime, feed: &Feed) -> bool {
-        let (header, publisher) = (batch.header(), batch.header().publisher);
-        if header.is_opening()
-            && let taped = self.final_ends.of(publisher)
-            && taped.max(feed.position(publisher)) < header.end().0
-            && self.may_be_taped_soon(publisher)
-        {
-            // One that has orders takes the longer way, on which they are admitted.
-            let place = (header.count == 0).then(|| batch.receipt().place());
-            self.held.insert(publisher, Some(Wait::Opening { taped, place }));
-            return false;
-        }
+    fn hold_opening(&mut self, opening: &Batch, taped: u64, is_last: bool) {
+        // One that has orders takes the longer way, on which they are admitted.
+        let lone = (is_last && opening.header().count == 0).then(|| opening.clone());
+        self.held.insert(opening.header().publisher, Some(Wait::Opening { taped, lone }));
+    }
+
+    fn admit_orders(&mut self, batch: &Batch, arrived: WallTime, feed: &Feed) -> bool {
+        let publisher = batch.header().publisher;
         if !batch.has_writers() {
             return true;
         }
@@ -186,8 +239,19 @@ impl Withheld {
     }
 
     pub fn handle_event(&mut self, event: &Event) {
-        if let Event::Abandoned { publisher, from, .. } = *event {
-            self.revise(|(of, end)| Some(if of == publisher { end.min(from) } else { end }));
+        match *event {
+            Event::Restart { publisher, next }
+                if next > self.final_ends.of(publisher) && self.may_be_taped_soon(publisher) =>
+            {
+                self.followed.insert(publisher, next);
+            }
+            Event::Abandoned { publisher, from, .. } => {
+                if self.followed.get(&publisher).is_some_and(|&first| from < first) {
+                    self.early_openings.doubt(publisher);
+                }
+                self.revise(|(of, end)| Some(if of == publisher { end.min(from) } else { end }));
+            }
+            _ => {}
         }
     }
 
@@ -232,10 +296,16 @@ impl Withheld {
                 self.held.remove(&publisher);
                 break;
             };
+            if let Some(taped) = self.awaits_tape(batch.header(), feed) {
+                // The tail may be past later batches already.
+                let is_last = self.log.batch_after(publisher, batch.header().end())?.is_none();
+                if is_last || !self.early_openings.allow(batch.header(), taped) {
+                    self.hold_opening(&batch, taped, is_last);
+                    break;
+                }
+            }
             // The publisher's first batch has waited already, so it does not matter when this one came.
-            if !self.admit_batch(&batch, batch.header().instant, feed) {
-                // The tail may be past later ones already.
-                self.note_more_held(publisher);
+            if !self.admit_orders(&batch, batch.header().instant, feed) {
                 break;
             }
             next = batch.header().end();
