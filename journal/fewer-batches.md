@@ -18,7 +18,7 @@ I read the result against [the promises](../docs/guarantees.md):
 
 - **Nothing shows early.** The change only picks the instant. Copies are timed to the signed instant as before, and a publisher's instants still never fall.
 - **No order loses its place on the tape for it.** The slack is what is left after the notices' whole lead. It is zero for a node that is behind, or has yet to time a clerk.
-- **An order that joins a batch last is held up to 4 ms less than a lone order.** So it can land before one that another node took up to 4 ms sooner. Before, the same could happen the other way round, by 4.5 ms. A trader who fills a batch can force its close, and so choose the short end. No promise covers that: races are fair only with auctions, where the slack is zero, and a node's owner can skip the whole hold.
+- **An order that joins a batch last is held up to 4 ms less than a lone order.** So it can land before one that another node took up to 4 ms sooner. Before, the same could happen the other way round, by 4.5 ms. A trader who filled a batch could force its close, and so choose the short end. I thought that no promise covered that, which was wrong ([209.2](bugs/209.2-a-trader-shortens-its-hold.md)).
 - **A busy publisher at the venue's edge has no slack.** It still pays the old cost and the old wait.
 
 ## The project's own AES-GCM, and its removal

@@ -1,5 +1,7 @@
 //! Naming the clerks.
 
+use std::time::{Duration, SystemTime};
+
 use evencast_config::read_venue;
 
 use crate::venue::{Venue, wait_until};
@@ -102,6 +104,25 @@ fn in_a_venue_with_auctions_every_instant_lies_on_the_grid() {
             .map(|it| order[it].to_string().trim_matches('"').parse::<u64>().unwrap());
         assert!(instant % 300_000_000 == 0 && time >= instant, "{order}");
     }
+}
+
+#[test]
+fn no_total_counts_an_auctions_order_before_its_instant() {
+    let mut venue = Venue::new(&["a"]);
+    venue.shell("sed -i 's/^# end of venue file/[tape]\\nauction_ms = 1000\\n&/' venue.toml");
+    venue.start("a");
+    venue.wait_until_healthy("a");
+    let now = || SystemTime::UNIX_EPOCH.elapsed().unwrap();
+    std::thread::sleep(Duration::from_nanos((1_000_000_000 - now().subsec_nanos()).into()));
+    let counted_at = std::thread::scope(|scope| {
+        scope.spawn(|| venue.publish("a", "buy"));
+        wait_until(|| venue.status("a")["totals"]["api"]["orders_submitted"] != 0);
+        now().as_nanos()
+    });
+    let blocks = venue.blocks("a", 1);
+    let order = blocks.iter().find_map(|block| block["orders"].get(0)).unwrap();
+    let instant: u128 = order["instant_ns"].to_string().trim_matches('"').parse().unwrap();
+    assert!(instant.is_multiple_of(1_000_000_000) && counted_at >= instant, "{counted_at}: {order}");
 }
 
 #[test]

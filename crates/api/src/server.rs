@@ -288,6 +288,8 @@ impl Server {
             }
         }
         self.context.unanswered -= answers.len();
+        // Not as they come, since one may wait for room for longer than the totals are held back.
+        self.context.tally.orders_submitted.add(answers.len() as u64);
         if self.context.marks.accepted > 0 {
             self.context.old_orders.handle_open(self.context.now);
         }

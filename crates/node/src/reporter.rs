@@ -1,12 +1,13 @@
 //! Answers to operators' queries.
 
 use std::collections::VecDeque;
+use std::net::SocketAddrV4;
 use std::time::Duration;
 
 use evencast_api::{Link, Query};
 use evencast_proto::fairness::Reach;
 use evencast_proto::fairness::Standing;
-use evencast_proto::{Core, Health, PeerInfo, Production};
+use evencast_proto::{Core, Health, LONGEST_RATION_WAIT, PeerInfo, Production, WireCosts};
 use evencast_store::Log;
 use evencast_types::{Instant, NodeId, Roster};
 
@@ -15,10 +16,10 @@ use crate::metrics;
 use crate::presence::Presence;
 use crate::shared::Shared;
 use crate::status::{FairnessReport, PeerStatus, PublisherStanding, Recent, SocketCounters, Status, Totals};
-use crate::tape::Tape;
+use crate::tape::{Tape, TapeStatus};
 
 const SAMPLE_PERIOD: Duration = Duration::from_millis(100);
-/// Beyond the venue's longest delay, this covers an order's wait for its batch, the disk and the calendar.
+/// Beyond its hold, this covers an order's wait for its batch, the disk and the calendar.
 pub const HOLD_MARGIN: Duration = Duration::from_millis(100);
 const RECENT: Duration = Duration::from_secs(10);
 
@@ -67,10 +68,30 @@ impl<T> Embargo<T> {
     }
 }
 
+/// Whatever in a status can move for an order before its instant.
+#[derive(Default)]
+struct Sample {
+    totals: Totals,
+    /// They are learnt from the copies to far peers, which leave first.
+    costs: Option<WireCosts>,
+    /// It allows for the delays of this node's latest notices.
+    hold: Duration,
+    /// Received and sent. The clerks pass batches on while those are held.
+    tape_bytes: [u64; 2],
+    /// By each post's address, how early it had its latest batch.
+    posts_held_us: Vec<(SocketAddrV4, u32)>,
+}
+
+/// How long after a node has heard of an order, from a trader or a peer, that may have its instant. A batch that
+/// closes a few milliseconds late misses its auction, and waits for the next.
+fn longest_lead(roster: &Roster, hold: Duration) -> Duration {
+    roster.rules().max_delay.max(hold + LONGEST_RATION_WAIT) + 2 * roster.tape().auction + HOLD_MARGIN
+}
+
 pub struct Reporter {
     started: Instant,
     next_sample: Instant,
-    totals: Embargo<Totals>,
+    samples: Embargo<Sample>,
     /// The totals at the starts of the last two spans of `RECENT`, and when this span ends.
     earlier: [Totals; 2],
     span_end: Instant,
@@ -81,7 +102,7 @@ impl Reporter {
         Self {
             started: now,
             next_sample: now,
-            totals: Embargo::default(),
+            samples: Embargo::default(),
             earlier: Default::default(),
             span_end: now,
         }
@@ -105,12 +126,19 @@ impl Reporter {
             api: link.counters(),
             usage: Some(link.usage()),
         };
-        let latest = self.totals.latest(view.now);
+        let latest = &self.samples.latest(view.now).totals;
         if view.now >= self.span_end {
             self.earlier = [std::mem::take(&mut self.earlier[1]), latest.clone()];
             self.span_end = view.now + RECENT;
         }
-        self.totals.hold(view.now + view.roster.rules().max_delay + HOLD_MARGIN, totals);
+        let sample = Sample {
+            totals,
+            costs: Some(view.dispatch.outgoing().sender.costs()),
+            hold: view.core.hold(),
+            tape_bytes: view.tape.bytes(),
+            posts_held_us: view.core.posts_held_us().collect(),
+        };
+        self.samples.hold(view.now + longest_lead(view.roster, sample.hold), sample);
     }
 
     pub fn answer(&mut self, view: &View<'_>, query: Query) -> String {
@@ -128,6 +156,11 @@ impl Reporter {
         let View { now, me, roster, core, .. } = *view;
         let peers = || roster.ids().iter().copied().filter(|&id| id != me);
         let estimates = || peers().filter_map(|id| core.estimator().one_way(id));
+        let sample = self.samples.latest(now);
+        let ([bytes_received, bytes_sent], mut fleet) = (sample.tape_bytes, core.fleet());
+        for post in &mut fleet.posts {
+            post.held_us = sample.posts_held_us.iter().find(|it| it.0 == post.address).map(|it| it.1);
+        }
         Status {
             version: env!("CARGO_PKG_VERSION").to_owned(),
             release: Some(view.core.release()),
@@ -171,15 +204,15 @@ impl Reporter {
             tokens_digest: view.shared.tokens_digest.load().as_deref().cloned(),
             config_error: view.shared.config_error.load().as_deref().cloned(),
             certificate_expiry_s: view.shared.certificate_expiry_s.load().as_deref().copied(),
-            tape: view.tape.status(core),
+            tape: TapeStatus { bytes_received, bytes_sent, ..view.tape.status(sample.hold) },
             oldest: **view.shared.oldest.load(),
-            fleet: core.fleet(),
+            fleet,
             posts_error: view.shared.posts_error.load().as_deref().cloned(),
-            costs: view.dispatch.outgoing().sender.costs(),
+            costs: sample.costs.unwrap_or_else(|| view.dispatch.outgoing().sender.costs()),
             connections: view.connections,
             subscribers: view.subscribers,
-            recent: Recent::between(&self.earlier[0], self.totals.latest(now)),
-            totals: self.totals.latest(now).clone(),
+            recent: Recent::between(&self.earlier[0], &sample.totals),
+            totals: sample.totals.clone(),
         }
     }
 }

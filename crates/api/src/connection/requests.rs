@@ -340,7 +340,6 @@ impl Connection {
     }
 
     fn publish(&mut self, id: OrderId, order: Bytes, context: &mut Context) {
-        context.tally.orders_submitted.add(1);
         let next = std::mem::take(&mut self.next_order);
         let terms =
             Terms { is_retry: next.terms.is_retry && next.terms.conditions.writer.is_none(), ..next.terms };

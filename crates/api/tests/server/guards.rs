@@ -110,7 +110,8 @@ async fn a_bad_frame_is_dropped_and_an_oversized_one_ends_the_stream() {
     encode_request(&Request::Publish { id: OrderId(2), order: "buy".into() }, &mut bytes);
     let answer = exchange(rig.address(), &bytes).await;
     assert!(answer.ends_with(&[2, 0, 0, 0, 0x14, 4]), "{answer:x?}");
-    until(|| rig.core().sequences.contains_key(&OrderId(1))).await;
+    until(|| rig.counters().orders_submitted > 0).await;
+    assert!(rig.core().sequences.contains_key(&OrderId(1)));
     assert_eq!((rig.counters().bad_frames, rig.counters().orders_submitted), (3, 1));
 }
 

@@ -343,14 +343,17 @@ impl Tape {
         self.desk.status.load().disk_fails
     }
 
-    pub fn status(&self, core: &Core<Production, Log>) -> TapeStatus {
-        let bytes_received = self.bytes_received + self.clerk_socket.bytes_received.load(Ordering::Relaxed);
-        let bytes_sent = self.bytes_sent + self.clerk_socket.bytes_sent.load(Ordering::Relaxed);
-        TapeStatus { bytes_received, bytes_sent, ..TapeStatus::clone(&self.desk.status.load()) }.completed(
-            clock::mono(),
-            &self.reader,
-            core.hold(),
-        )
+    /// Of the notes that it has received and sent.
+    pub fn bytes(&self) -> [u64; 2] {
+        [
+            self.bytes_received + self.clerk_socket.bytes_received.load(Ordering::Relaxed),
+            self.bytes_sent + self.clerk_socket.bytes_sent.load(Ordering::Relaxed),
+        ]
+    }
+
+    /// It leaves out [`Self::bytes`].
+    pub fn status(&self, hold: Duration) -> TapeStatus {
+        TapeStatus::clone(&self.desk.status.load()).completed(clock::mono(), &self.reader, hold)
     }
 }
 

@@ -51,6 +51,11 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.fleet.clock.checks = checks;
     }
 
+    /// How long before its instant each post had its latest batch. It is cheap, as [`Self::fleet`] is not.
+    pub fn posts_held_us(&self) -> impl Iterator<Item = (std::net::SocketAddrV4, u32)> {
+        self.fleet.held_us()
+    }
+
     pub fn fleet(&self) -> FleetStatus {
         let is_borrowing = self.publisher.planner.borrowing.is_some();
         FleetStatus {

@@ -15,7 +15,7 @@ const RATION_LIFE: Duration = Duration::from_secs(2);
 /// Longer than a confirmation takes from clerks that are slow but keep up.
 const LATE_CONFIRMATION: Duration = Duration::from_secs(2);
 /// An order waits this long at most for its batch's turn, and others join it meanwhile. Otherwise it is refused.
-const LONGEST_WAIT: Duration = Duration::from_millis(100);
+pub const LONGEST_RATION_WAIT: Duration = Duration::from_millis(100);
 /// A node that has sent little may send this many small batches at once.
 const BURST_BATCHES: u32 = 6;
 const BURST: Duration = cost::of_batch(0).saturating_mul(BURST_BATCHES);
@@ -127,10 +127,10 @@ impl Throttle {
         let Some(rate) = self.rate() else { return Some(now) };
         let burst = BURST_SPAN.mul_f32(rate).clamp(LEAST_BURST, BURST);
         let wait = self.debt.0.saturating_sub(burst).div_f32(rate);
-        if wait > LONGEST_WAIT && !is_spared {
+        if wait > LONGEST_RATION_WAIT && !is_spared {
             self.short_until = now + RATION_LIFE;
         }
-        (wait <= LONGEST_WAIT).then(|| now + wait)
+        (wait <= LONGEST_RATION_WAIT).then(|| now + wait)
     }
 
     /// The part of a receiver's time that this node may take.

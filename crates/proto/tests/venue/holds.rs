@@ -300,3 +300,22 @@ fn no_pattern_of_dummies_shortens_the_hold_of_an_order_that_comes_at_a_random_ti
         assert!(sum > -100, "{dummy_us}: {holds:?}");
     }
 }
+
+/// The first order closes a batch, a dummy begins the next, and the third comes at any phase of that.
+#[test]
+fn a_trader_that_fills_its_batch_lands_no_sooner_for_it() {
+    let instant = |node: usize, phase_us: u64, fillers: usize| {
+        let mut net = holding();
+        net.publish(node, 2, 20, Duration::from_micros(50));
+        net.run(Duration::from_micros(phase_us));
+        let (sequence, _) = net.publish(node, 1, 20, Duration::ZERO)[0];
+        net.publish(node, fillers, 4096, Duration::ZERO);
+        net.run(ms(400));
+        let mut headers = net.nodes[1].reads.iter().map(|it| *it.1.header());
+        headers.rfind(|it| it.publisher == id(node) && it.first <= sequence).unwrap().instant
+    };
+    for (node, phase_us) in [4, 0].into_iter().flat_map(|node| [100, 1200, 2500].map(|us| (node, us))) {
+        let gain_ns = instant(node, phase_us, 0).nanos_after(instant(node, phase_us, 9));
+        assert!(gain_ns <= 0, "node {node}, {phase_us} us into its batch: {gain_ns} ns");
+    }
+}

@@ -94,6 +94,10 @@ impl<S: Suite> Fleet<S> {
         ))
     }
 
+    pub fn held_us(&self) -> impl Iterator<Item = (std::net::SocketAddrV4, u32)> {
+        self.posts.iter().filter_map(|post| Some((post.delegation.address, post.pulse?.held_us?)))
+    }
+
     pub fn status(&self, context: &Context) -> FleetStatus {
         let known = || (0..).map(NodeId).zip(&self.wards).filter(|(peer, _)| context.is_up(*peer));
         let placings = || known().map(|(_, ward)| ward.placing);
