@@ -142,6 +142,28 @@ fn a_statement_covers_only_what_its_provider_signed() {
     );
 }
 
+#[test]
+fn two_statements_of_one_day_that_differ_are_refused_unless_there_is_a_later_one() {
+    let (venue, _) = with_provider(1);
+    let sign = |name: &str, days_ago: u32, length_us: u32| {
+        let day = format!("$(date -u -d '{days_ago} days ago' +%F)");
+        venue.shell(&format!(
+            r#"sed "s/^last_link_us.*/checked = {day}\nlast_link_us = {length_us}/" sites.toml > {name}.toml"#
+        ));
+        venue.ok(&format!("provider sign {name}.toml"));
+    };
+    sign("slip", 3, 1200);
+    venue.shell("sed 's/= 1200/= 120/' slip.toml > right.toml");
+    venue.ok("provider sign right.toml");
+    for files in ["right.statement slip.statement", "slip.statement right.statement slip.statement"] {
+        let error = venue.fails(&format!("{REQUESTS} 0.request {files}"));
+        assert!(error.contains("right.statement") && error.contains("slip.statement"), "{error}");
+    }
+    sign("later", 1, 130);
+    let files = "right.statement slip.statement later.statement later.statement right.statement";
+    assert!(venue.ok(&format!("{REQUESTS} 0.request {files}")).contains("130 us"));
+}
+
 fn numbers_signed(venue: &Venue, signer: &str) -> Vec<String> {
     let signed = fs::read_to_string(venue.path(format!("{signer}.key.signed"))).unwrap();
     signed.lines().map(|it| it.split(' ').nth(1).unwrap().into()).collect()

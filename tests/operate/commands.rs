@@ -184,3 +184,14 @@ fn fairness_names_each_publisher_in_text_json_and_a_page() {
     venue.ok("fairness --api unix:b.sock --html page.html");
     assert!(std::fs::read_to_string(venue.path("page.html")).unwrap().contains("How orders reach b"));
 }
+
+#[test]
+fn the_metric_and_status_count_what_the_api_refuses() {
+    let venue = Venue::started(&["a"]);
+    // Only the node that it names could publish this retry, so it never reaches the core.
+    assert!(!venue.run("publish --api unix:a.sock --retry 1 --node 7 --fail-fast buy").status.success());
+    wait_until(|| venue.status("a")["totals"]["api"]["orders_refused"] == 1);
+    let page = evencast_client::http::get(&venue.target("a"), "/metrics").unwrap().body;
+    assert!(page.contains("\nevencast_orders_refused_total 1\n"));
+    assert!(venue.ok("status --api unix:a.sock").contains("1 refused"));
+}

@@ -177,6 +177,7 @@ impl Link {
                 let errand = Errand {
                     is_retry: terms.is_retry,
                     only_asks: is_expired || finding != Finding::Absent,
+                    may_wait: sender.is_some_and(|it| self.precedence.may_wait(it)),
                     conditions: terms.conditions,
                 };
                 let outcome = submission.order.as_ref().map_err(|&it| it).and_then(|order| {

@@ -58,6 +58,8 @@ pub struct Errand {
     pub is_retry: bool,
     /// It may be found, but not published. If it is not found, the answer is `Expired`.
     pub only_asks: bool,
+    /// If there is no room for it, it will be offered again, and its trader is not told.
+    pub may_wait: bool,
     pub conditions: Conditions,
 }
 

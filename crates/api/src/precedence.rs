@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use evencast_proto::is_for_want_of_room;
 use evencast_types::{Instant, Refusal};
 use rustc_hash::FxHashMap;
 
@@ -32,6 +33,8 @@ struct Line {
 pub(crate) struct Precedence {
     /// What the core has taken of each token lately.
     taken: FxHashMap<Sender, u64>,
+    /// The largest of those.
+    most_taken: u64,
     next_halving: Instant,
     /// That of the lightest token comes first.
     lines: Vec<Line>,
@@ -57,6 +60,7 @@ impl Precedence {
         if now >= self.next_halving {
             let halvings = 1 + (now - self.next_halving).div_duration_f32(HALF_LIFE) as u32;
             self.taken.values_mut().for_each(|it| *it = it.unbounded_shr(halvings));
+            self.most_taken = self.most_taken.unbounded_shr(halvings);
             self.taken.retain(|_, it| *it > 0);
             self.next_halving = now + HALF_LIFE;
         }
@@ -101,17 +105,23 @@ impl Precedence {
         }
     }
 
+    /// Whether the last submission, which is of `sender`, will wait if there is no room for it.
+    pub fn may_wait(&self, sender: Sender) -> bool {
+        self.now < self.since + MOST_WAIT && self.of(sender) < self.most_taken
+    }
+
     /// Takes the outcome of the last submission, and gives that back unless it is to wait.
     pub fn settle(&mut self, submission: Submission, outcome: Result<u64, Refusal>) -> Option<Submission> {
         let (Some(sender), Ok(order)) = (submission.sender, &submission.order) else {
             return Some(submission);
         };
         match outcome {
-            Ok(_) => *self.taken.entry(sender).or_default() += ORDER_BYTES + order.len() as u64,
-            Err(refusal @ (Refusal::Overloaded | Refusal::OverRate))
-                if self.now < self.since + MOST_WAIT
-                    && self.taken.values().any(|&it| it > self.of(sender)) =>
-            {
+            Ok(_) => {
+                let taken = self.taken.entry(sender).or_default();
+                *taken += ORDER_BYTES + order.len() as u64;
+                self.most_taken = self.most_taken.max(*taken);
+            }
+            Err(refusal) if is_for_want_of_room(refusal) && self.may_wait(sender) => {
                 let place = self.lines.iter().position(|it| it.sender == sender).unwrap_or_else(|| {
                     self.lines.push(Line { sender, waiting: VecDeque::new(), refusal: None });
                     self.lines.len() - 1

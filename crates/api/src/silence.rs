@@ -64,10 +64,10 @@ impl Listener {
             }
             let wall = (self.clock)().wall;
             for record in self.records.drain(..) {
-                let Record::Batch { batch, arrived, .. } = record else { continue };
+                let Record::Batch { batch, arrived, arrival } = record else { continue };
                 let header = batch.header();
                 if header.count > 0 {
-                    self.meter.count(&batch);
+                    self.meter.count(&batch, arrival, wall);
                     // It was appended since the last tick, whatever the clock has done.
                     let heard = now.checked_sub((wall - arrived).min(crate::server::TICK)).unwrap_or(now);
                     self.habits.hear(header.publisher, header.end(), header.instant, heard);

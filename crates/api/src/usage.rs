@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::time::{Duration, Instant};
 
 use evencast_proto::batch::Batch;
-use evencast_types::{NodeId, Roster};
+use evencast_types::{Arrival, NodeId, Roster, WallTime};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -38,7 +38,11 @@ impl Meter {
         Self { began: now, counts: FxHashMap::default() }
     }
 
-    pub fn count(&mut self, batch: &Batch) {
+    /// What a catch-up brings was sent long ago. A timed copy was sent just now, whatever instant it names.
+    pub fn count(&mut self, batch: &Batch, arrival: Arrival, now: WallTime) {
+        if matches!(arrival, Arrival::Repaired | Arrival::Replayed) && now - batch.header().instant > WINDOW {
+            return;
+        }
         let [orders, batches, bytes] = self.counts.entry(batch.header().publisher).or_default();
         *orders += u64::from(batch.header().count);
         *batches += 1;
@@ -70,5 +74,36 @@ impl Meter {
             }
         };
         Some(firms.into_iter().take(MOST_NAMED).map(usage).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use evencast_proto::batch::{Draft, Header, Place};
+    use evencast_proto::{Production, SecretKey};
+    use evencast_types::{OrderId, Rules, Sequence};
+
+    use super::*;
+
+    #[test]
+    fn a_catch_up_is_not_counted_and_backdating_hides_nothing() {
+        let (began, now) = (Instant::now(), WallTime::ZERO + Duration::from_secs(100));
+        let mut meter = Meter::new(began);
+        let stories =
+            [(Arrival::Replayed, 9), (Arrival::Repaired, 9), (Arrival::Repaired, 1), (Arrival::Late, 9)];
+        for (publisher, (arrival, age_s)) in (0..).map(NodeId).zip(stories) {
+            let (mut draft, instant) = (Draft::default(), WallTime::ZERO + Duration::from_secs(100 - age_s));
+            draft.push(OrderId(1), b"buy");
+            let header =
+                Header { publisher, previous: Place::default(), first: Sequence(0), count: 0, instant };
+            meter.count(
+                &draft.sign::<Production>(header, &SecretKey::from_bytes([1; 32]), "test"),
+                arrival,
+                now,
+            );
+        }
+        let roster = Roster::new("test".into(), [0; 32], Rules::default(), Vec::new(), Vec::new()).unwrap();
+        let usage = meter.poll(began + WINDOW, &roster).unwrap();
+        assert_eq!(Vec::from_iter(usage.iter().map(|it| (it.firm.0, it.orders_per_s))), [(2, 0.5), (3, 0.5)]);
     }
 }

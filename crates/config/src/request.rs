@@ -130,6 +130,8 @@ pub struct Requests {
     rotations: Vec<Rotation>,
     /// The newest on each prefix, with the place of its file in `paths`.
     statements: BTreeMap<Ipv4Net, (Statement, usize)>,
+    /// The place of a file that says something else of that prefix on the same day.
+    rivals: BTreeMap<Ipv4Net, usize>,
     paths: Vec<PathBuf>,
 }
 
@@ -148,12 +150,7 @@ impl Requests {
             let Written { version, join, rekey, provider, statement } = source.parse()?;
             source.check_version(&version)?;
             let has_statements = !statement.is_empty();
-            for it in statement {
-                if all.statements.get(&it.site.prefix).is_none_or(|old| old.0.site.checked <= it.site.checked)
-                {
-                    all.statements.insert(it.site.prefix, (it, file));
-                }
-            }
+            statement.into_iter().for_each(|it| all.add_statement(it, file));
             match (join.map(Application::open), rekey) {
                 (None, None) if has_statements => {}
                 (Some(Some(applicant)), None) => {
@@ -172,6 +169,22 @@ impl Requests {
         Ok(all)
     }
 
+    fn add_statement(&mut self, new: Statement, file: usize) {
+        let prefix = new.site.prefix;
+        match self.statements.get(&prefix) {
+            Some((old, _)) if new.site.checked < old.site.checked => {}
+            Some((old, _)) if new.site.checked == old.site.checked && !new.agrees_with(old) => {
+                self.rivals.insert(prefix, file);
+            }
+            old => {
+                if old.is_some_and(|it| it.0.site.checked < new.site.checked) {
+                    self.rivals.remove(&prefix);
+                }
+                self.statements.insert(prefix, (new, file));
+            }
+        }
+    }
+
     /// Keeps the statements on the sites of applicants, and on those that `terms` list, and returns them. The signers
     /// must be able to rely on each. Call it before the other checks.
     pub fn use_statements(&mut self, terms: &Terms, today: Date) -> Result<Vec<Statement>, FileError> {
@@ -184,6 +197,15 @@ impl Requests {
         self.statements.retain(|prefix, _| wanted.contains(prefix));
         let checked = self.statements.values().map(|(statement, file)| {
             statement.check(terms, today).map_err(|cause| FileError::new(&self.paths[*file], cause))?;
+            if let Some(&rival) = self.rivals.get(&statement.site.prefix) {
+                let cause = format!(
+                    "its statement on {} differs from that of the same day in {}; ask the provider which is right, \
+                     and leave out the other",
+                    statement.site.prefix,
+                    self.paths[rival].display()
+                );
+                return Err(FileError::new(&self.paths[*file], cause));
+            }
             Ok(statement.clone())
         });
         checked.collect()

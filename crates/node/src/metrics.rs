@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use evencast_distance::Readiness;
+use evencast_proto::Counters;
 use evencast_proto::fairness::Claim;
 use evencast_proto::fairness::Summary;
 use evencast_proto::wire::Release;
@@ -135,7 +136,8 @@ pub fn render(status: &Status) -> String {
     };
     by_firm("firm_orders_per_second", "Of each of the heaviest firms", |it| it.orders_per_s);
     by_firm("firm_bytes_per_second", "Of each of the heaviest firms", |it| it.bytes_per_s);
-    page.counters("", &totals.protocol);
+    // The core does not see those that the API refuses, as for a token's own rate.
+    page.counters("", &Counters { orders_refused: totals.api.orders_refused, ..totals.protocol.clone() });
     page.counters("sender_", &totals.sender);
     page.counters("socket_", &totals.sockets);
     page.counters("api_", &totals.api);

@@ -43,6 +43,7 @@ pub struct PeerInfo {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counters {
     pub orders_published: u64,
+    /// By the core. The API refuses others by itself, and counts them all.
     pub orders_refused: u64,
     /// Of those, the ones refused because the venue was overloaded.
     #[serde(default)]

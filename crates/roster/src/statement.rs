@@ -30,6 +30,11 @@ impl Statement {
         Self { provider: secret.public().into(), uplink_us, signature, site }
     }
 
+    /// Whether both state the same, whoever has signed them.
+    pub fn agrees_with(&self, other: &Self) -> bool {
+        (&self.site, self.uplink_us) == (&other.site, other.uplink_us)
+    }
+
     pub fn note(&self) -> PrefixNote {
         self.site.clone().into()
     }

@@ -229,10 +229,7 @@ fn render(status: &Status, before: Option<(&Totals, Duration)>) -> String {
         ("this node", served(&status.served)),
         (
             "its orders",
-            counts(&[
-                ("published", |t| t.protocol.orders_published),
-                ("refused", |t| t.protocol.orders_refused),
-            ]),
+            counts(&[("published", |t| t.protocol.orders_published), ("refused", |t| t.api.orders_refused)]),
         ),
         (
             "handed over",

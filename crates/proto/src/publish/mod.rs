@@ -6,6 +6,7 @@ pub(crate) mod booking;
 pub(crate) mod burst;
 pub(crate) mod calendar;
 mod carry;
+pub(crate) mod denial;
 mod earlier_ids;
 pub(crate) mod filling;
 pub(crate) mod hold;

@@ -104,6 +104,21 @@ fn a_node_that_a_slow_venue_has_made_patient_says_so_within_a_second_too() {
 }
 
 #[test]
+fn an_order_that_waits_for_room_is_not_counted_as_refused() {
+    let mut net = Net::new(4, 5);
+    net.roster = roster((0..4).map(member).collect(), Rules { max_orders_per_s: 100, ..Rules::default() });
+    let mut net = net.started();
+    assert_eq!((1..100).find_map(|order| net.submit(0, order, b"").err()), Some(Refusal::OverRate));
+    let now = net.clock(0);
+    let offers = [(0, true), (0, true), (0, false), (4097, true)].map(|(bytes, may_wait)| {
+        let (id, conditions) = (evencast_types::OrderId(200), evencast_types::Conditions::NONE);
+        net.core(0).offer_order(now, id, &vec![0; bytes], &conditions, may_wait).unwrap_err();
+        net.core(0).counters().orders_refused
+    });
+    assert_eq!(offers, [1, 1, 2, 3]);
+}
+
+#[test]
 fn refusals_name_their_cause() {
     let mut net = Net::new(4, 5);
     net.roster = roster((0..4).map(member).collect(), Rules { max_orders_per_s: 100, ..Rules::default() });
