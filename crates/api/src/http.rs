@@ -37,8 +37,14 @@ pub enum Route {
     Block(u64),
     /// The members in this roster, or else in the newest.
     Roster(Option<u32>),
-    /// With the header lines that answer the handshake. The pass may allow no stream.
-    Upgrade(String, Pass),
+    Upgrade {
+        /// The header lines that answer the handshake.
+        accept: String,
+        /// It may allow no stream.
+        pass: Pass,
+        /// A page can read a refusal only on the WebSocket.
+        is_a_pages: bool,
+    },
     /// Each has a status line and an explanation.
     Denied(&'static str, &'static str),
     Mistaken(&'static str, &'static str),
@@ -126,10 +132,8 @@ fn decide(request: &httparse::Request, gate: &Gate) -> Route {
         Some(STREAM_PATH) => match accept_key(request).filter(|_| header("host").is_some()) {
             Some(key) if is_a_pages || pass.denial(Reach::Nobodys).is_none() => {
                 let protocol = is_a_pages.then_some("Sec-WebSocket-Protocol: evencast\r\n");
-                return Route::Upgrade(
-                    format!("Sec-WebSocket-Accept: {key}\r\n{}", protocol.unwrap_or_default()),
-                    pass,
-                );
+                let accept = format!("Sec-WebSocket-Accept: {key}\r\n{}", protocol.unwrap_or_default());
+                return Route::Upgrade { accept, pass, is_a_pages };
             }
             Some(_) => Route::Denied(FORBIDDEN, "A stream needs a token with the scope `read` or `publish`."),
             None => Route::Mistaken(

@@ -14,16 +14,18 @@ use crate::access::{Gate, Pass, Sender};
 const MAX_CONNECTIONS: usize = MAX_STREAMS + 32;
 /// No client may have these. The log and the tape need about twenty in time, and operators a few.
 const KEPT_DESCRIPTORS: u64 = 32;
-/// So many streams are kept for each token, and for the credential, as long as that takes at most half of all.
+/// So many streams are kept for each token, and for the credential, or fewer if they are many.
 const KEPT_FOR_EACH: usize = 16;
+/// Where the tokens are more than this, those that come first have the kept streams.
+const KEPT_FOR_ALL: usize = MAX_STREAMS / 2;
 
 /// The connections that have been welcomed, and have not begun to close.
 #[derive(Default)]
 pub struct Streams {
     all: usize,
     by_sender: FxHashMap<Sender, usize>,
-    /// Of those, the readers whose input has ended. Only a failed write shows whether one has gone or still listens, so
-    /// they keep their places until their token needs them.
+    /// Of those, the readers whose input has ended, and any whose host has stopped answering. It takes a while to show
+    /// whether one has gone, so they keep their places until their token needs them.
     ended_by_sender: FxHashMap<Sender, usize>,
 }
 
@@ -49,24 +51,36 @@ impl Streams {
 
     /// Takes one stream from the holder of `pass`, if it has more than it may.
     pub fn take_excess(&mut self, gate: &Gate, pass: &Pass) -> bool {
-        let Some((sender, most)) = gate.streamers().find(|it| Some(it.0) == pass.sender) else {
-            return false;
-        };
-        self.by_sender.get_mut(&sender).filter(|open| **open > most).map(|open| *open -= 1).is_some()
+        let is_excess = pass.sender.is_some() && self.kept_if_room(gate, pass, 1).is_none();
+        let open = pass.sender.and_then(|it| self.by_sender.get_mut(&it)).filter(|it| is_excess && **it > 0);
+        open.map(|open| (*open, self.all) = (*open - 1, self.all - 1)).is_some()
     }
 
     /// Whether the holder of `pass` may have one more, on `socket`.
     pub fn has_room(&self, gate: &Gate, pass: &Pass, socket: RawFd) -> bool {
-        let open = |sender| self.by_sender.get(&sender).copied().unwrap_or(0);
-        let ended = |sender| self.ended_by_sender.get(&sender).copied().unwrap_or(0);
-        let each = (MAX_STREAMS / 2 / gate.streamers().count().max(1)).clamp(1, KEPT_FOR_EACH);
-        let unused = |(sender, most): (Sender, usize)| each.min(most).saturating_sub(open(sender));
+        let ended = pass.sender.and_then(|it| self.ended_by_sender.get(&it)).map_or(0, |it| *it);
+        self.kept_if_room(gate, pass, ended)
+            .is_some_and(|kept| socket as u64 + kept as u64 + KEPT_DESCRIPTORS < descriptor_limit())
+    }
+
+    /// How many streams are kept for others, if the holder of `pass` may have one more once it has `fewer`.
+    fn kept_if_room(&self, gate: &Gate, pass: &Pass, fewer: usize) -> Option<usize> {
+        let open = |sender| {
+            let counted = self.by_sender.get(&sender).copied().unwrap_or(0);
+            if Some(sender) == pass.sender { counted.saturating_sub(fewer) } else { counted }
+        };
+        let each = (KEPT_FOR_ALL / gate.streamers().count().max(1)).clamp(1, KEPT_FOR_EACH);
         let kept = match gate.streamers().find(|it| Some(it.0) == pass.sender) {
-            Some((sender, most)) if open(sender) >= most + ended(sender) => return false,
-            Some(own) if unused(own) == 0 => gate.streamers().map(unused).sum(),
+            Some((sender, most)) if open(sender) >= most => return None,
+            Some((sender, _)) if open(sender) >= each => {
+                let (places, used) = gate.streamers().fold((0, 0), |(places, used), (sender, most)| {
+                    (places + each.min(most), used + each.min(most).min(open(sender)))
+                });
+                places.min(KEPT_FOR_ALL).saturating_sub(used)
+            }
             _ => 0,
         };
-        self.all + kept < MAX_STREAMS && socket as u64 + kept as u64 + KEPT_DESCRIPTORS < descriptor_limit()
+        (self.all.saturating_sub(fewer) + kept < MAX_STREAMS).then_some(kept)
     }
 }
 

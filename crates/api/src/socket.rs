@@ -17,15 +17,12 @@ use mio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
 use crate::access::Access;
 use crate::tls::{self, TlsStream};
 
-/// The kernel would go on trying for a quarter of an hour, while the connection kept another client out.
-const UNANSWERED_LIMIT: Duration = Duration::from_secs(10);
-
 pub trait Stream: Read + Write + AsRawFd + Send {
     fn end_output(&mut self);
 
-    /// Whether its peer has gone without a word, as when its address has changed.
-    fn has_vanished(&self) -> bool {
-        false
+    /// For how long its peer has answered nothing. It may have gone without a word, as when its address has changed.
+    fn unanswered_for(&self) -> Duration {
+        Duration::ZERO
     }
 
     /// Whether a read may take a key exchange and a signature.
@@ -44,8 +41,8 @@ impl Stream for TcpStream {
         let _ = self.shutdown(Shutdown::Write);
     }
 
-    fn has_vanished(&self) -> bool {
-        queues::unanswered_for(self).is_ok_and(|silence| silence > UNANSWERED_LIMIT)
+    fn unanswered_for(&self) -> Duration {
+        queues::unanswered_for(self).unwrap_or_default()
     }
 }
 

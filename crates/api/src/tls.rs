@@ -101,8 +101,8 @@ impl Stream for TlsStream {
         }
     }
 
-    fn has_vanished(&self) -> bool {
-        self.socket.has_vanished()
+    fn unanswered_for(&self) -> std::time::Duration {
+        self.socket.unanswered_for()
     }
 
     fn is_handshaking(&self) -> bool {

@@ -41,6 +41,10 @@ const QUESTION_LIMIT: Duration = Duration::from_secs(2);
 const SLOW_READER_LIMIT: Duration = Duration::from_secs(5);
 /// A slow reader finds out why it was cut off only when it has read what came before.
 const LINGER_LIMIT: Duration = Duration::from_secs(60);
+/// The kernel would go on trying for a quarter of an hour, while the connection kept another client out.
+const UNANSWERED_LIMIT: Duration = Duration::from_secs(10);
+/// After this, its token's next connection may have its place. The libraries dial again after 3 s of silence.
+const UNANSWERED_DOUBT: Duration = Duration::from_secs(2);
 /// More output than this is not moved up after each write, since a reader can make those as small as it likes.
 const LARGE_OUTPUT_BYTES: usize = 1 << 20;
 /// Of an order of the libraries'.
@@ -82,6 +86,8 @@ pub struct Connection {
     /// Since when the socket has taken nothing.
     blocked_since: Option<Instant>,
     awaits_room: bool,
+    /// For how long the client's host had answered nothing at the last tick.
+    unanswered: Duration,
     /// So much of the output has been written, and has yet to be taken out of it.
     written: usize,
     wire: Wire,
@@ -129,6 +135,7 @@ impl Connection {
             input: Input::Ready,
             blocked_since: None,
             awaits_room: false,
+            unanswered: Duration::ZERO,
             written: 0,
             wire: Wire::default(),
             acks: Acks::default(),
@@ -175,9 +182,8 @@ impl Connection {
     }
 
     fn may_have_gone(&self) -> bool {
-        self.is_streaming()
-            && matches!(self.input, Input::Closing | Input::Ended)
-            && self.acks.open_orders() == 0
+        let has_ended = matches!(self.input, Input::Closing | Input::Ended) && self.acks.open_orders() == 0;
+        self.is_streaming() && (has_ended || self.unanswered > UNANSWERED_DOUBT)
     }
 
     pub fn socket(&self) -> RawFd {
@@ -368,11 +374,12 @@ impl Connection {
         let now = context.now;
         self.phase_age += TICK;
         let age = self.phase_age;
+        self.unanswered = self.stream.unanswered_for();
         match self.phase {
             Phase::Opening | Phase::Greeting | Phase::Draining if age > GREETING_LIMIT => {
                 self.enter(Phase::Over)
             }
-            Phase::Streaming | Phase::Closing if self.stream.has_vanished() => {
+            Phase::Streaming | Phase::Closing if self.unanswered > UNANSWERED_LIMIT => {
                 self.end_feeds(context);
                 self.enter(Phase::Over);
             }

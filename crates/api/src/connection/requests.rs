@@ -25,6 +25,8 @@ use crate::wire::Incoming;
 
 /// All that a stranger can make the node hold.
 const MAX_GREETING_BYTES: usize = 8 * 1024;
+/// A browser sends all of its cookies for the host.
+const MAX_HEAD_BYTES: usize = 32 * 1024;
 /// Past these the socket is left unread until the core, or the client, has caught up.
 const MAX_UNANSWERED: usize = 4 * SUBMISSIONS_PER_TURN;
 const MAX_UNANSWERED_IN_ALL: usize = 8 * MAX_UNANSWERED;
@@ -114,12 +116,13 @@ impl Connection {
             }
         };
         let is_stranger = matches!(self.phase, Phase::Opening | Phase::Greeting);
-        if !has_progress && is_stranger && self.wire.buffers.input.len() > MAX_GREETING_BYTES {
+        let most_bytes = if self.phase == Phase::Opening { MAX_HEAD_BYTES } else { MAX_GREETING_BYTES };
+        if !has_progress && is_stranger && self.wire.buffers.input.len() > most_bytes {
             context.tally.bad_frames.add(1);
             if self.phase == Phase::Greeting {
                 self.close(CloseReason::BadStream, context);
             } else {
-                self.respond("431 Request Header Fields Too Large", http::TEXT, "The limit is 8 KiB.\n");
+                self.respond("431 Request Header Fields Too Large", http::TEXT, "The limit is 32 KiB.\n");
             }
         }
         has_progress
@@ -140,7 +143,7 @@ impl Connection {
             self.phase = Phase::Greeting;
             return true;
         }
-        let head = &input[..input.len().min(MAX_GREETING_BYTES)];
+        let head = &input[..input.len().min(MAX_HEAD_BYTES)];
         let Some(http::Head { route, bytes, wants_body }) = http::route(head, &context.gate) else {
             return false;
         };
@@ -183,18 +186,21 @@ impl Connection {
                 }
             }
             Route::Block(number) => self.respond_with_proof(number, context),
-            Route::Upgrade(accept, pass) if let Some(reason) = pass.denial(Reach::Nobodys) => {
+            Route::Upgrade { accept, pass, .. } if let Some(reason) = pass.denial(Reach::Nobodys) => {
                 tally.connections_denied.add(1);
-                http::switch_protocols(&mut self.wire.buffers.output, &accept);
-                self.wire.upgrade();
-                self.wire.close(reason);
-                self.enter(Phase::Closing);
+                self.upgrade_and_close(&accept, reason);
             }
-            Route::Upgrade(_, pass) if !context.streams.has_room(&context.gate, &pass, self.socket()) => {
+            Route::Upgrade { accept, pass, is_a_pages }
+                if !context.streams.has_room(&context.gate, &pass, self.socket()) =>
+            {
                 tally.connections_shed.add(1);
-                self.respond(http::UNAVAILABLE, http::TEXT, &format!("Sorry: {}.\n", CloseReason::Full));
+                if is_a_pages {
+                    self.upgrade_and_close(&accept, CloseReason::Full);
+                } else {
+                    self.respond(http::UNAVAILABLE, http::TEXT, &format!("Sorry: {}.\n", CloseReason::Full));
+                }
             }
-            Route::Upgrade(accept, pass) => {
+            Route::Upgrade { accept, pass, .. } => {
                 self.pass = pass;
                 http::switch_protocols(&mut self.wire.buffers.output, &accept);
                 self.wire.upgrade();
@@ -311,6 +317,13 @@ impl Connection {
             (Incoming::Goodbye, _) => self.stop_streaming(context),
         }
         true
+    }
+
+    fn upgrade_and_close(&mut self, accept: &str, reason: CloseReason) {
+        http::switch_protocols(&mut self.wire.buffers.output, accept);
+        self.wire.upgrade();
+        self.wire.close(reason);
+        self.enter(Phase::Closing);
     }
 
     fn greet(&mut self, version: u16, credential: &str, context: &mut Context) {

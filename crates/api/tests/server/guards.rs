@@ -169,7 +169,7 @@ async fn a_websocket_may_come_through_a_tls_proxy() {
 #[tokio::test]
 async fn a_long_head_is_refused_even_if_it_comes_in_one_piece() {
     let rig = Rig::tcp(None);
-    for (bytes, expected) in [(8_000, "200"), (20_000, "431")] {
+    for (bytes, expected) in [(32_000, "200"), (33_000, "431")] {
         assert_eq!(status(&rig, "/status", &format!("Cookie: {}\r\n", "x".repeat(bytes))).await, expected);
     }
     let opened =
@@ -190,6 +190,9 @@ async fn a_full_node_names_its_limit_and_still_answers_operators() {
         [status(&rig, "/v1/stream", &format!("{HOST}{UPGRADE}")).await, status(&rig, "/status", "").await],
         ["503", "200"]
     );
+    let page = format!("GET /v1/stream HTTP/1.1\r\n{HOST}{UPGRADE}Sec-WebSocket-Protocol: evencast\r\n\r\n");
+    let answer = String::from_utf8_lossy(&exchange(rig.address(), page.as_bytes()).await).into_owned();
+    assert!(answer.starts_with("HTTP/1.1 101") && answer.contains(r#""reason":"full""#), "{answer}");
     clients.clear();
     until(|| rig.core().link().connections() == 0).await;
     assert!(Connection::open(&rig.target).await.is_ok());

@@ -1,12 +1,19 @@
 //! What each token may take of a node: writers' names, connections and orders.
 
+use std::io::{Read, Write};
+use std::time::{Duration, Instant};
+
+use evencast_client::binary::{PREAMBLE, encode_request};
 use evencast_client::{
-    CloseReason, Connection, Error, Message, OrderId, Refusal, Request, Start, Subscriber, Terms,
+    CloseReason, Connection, Error, Message, OrderId, Refusal, Request, Start, Subscriber, Terms, VERSION,
 };
 use evencast_config::{Scope, Token, TokenHash, TokenLimits};
 use evencast_types::{Act, Conditions, Firms, NodeId, Roster, WriterTag};
+use socket2::{SockFilter, SockRef};
 
 use crate::rig::{ME, Rig};
+
+const BPF_RETURN: u16 = 6;
 
 /// Each token's secret is its name.
 fn rig(tokens: &[(&str, Scope, TokenLimits)]) -> Rig {
@@ -95,6 +102,45 @@ async fn no_token_can_take_the_connections_that_are_kept_for_the_others() {
 }
 
 #[tokio::test]
+async fn however_many_tokens_there_are_they_keep_only_half_of_the_connections() {
+    let names = Vec::from_iter((0..300).map(|it| format!("desk-{it}")));
+    let rig = rig(&Vec::from_iter(names.iter().map(|it| (&it[..], Scope::Read, TokenLimits::default()))));
+    let mut open = Vec::new();
+    for _ in 0..1 + 128 {
+        open.push(connect(&rig, "desk-0").await.unwrap());
+    }
+    assert!(matches!(connect(&rig, "desk-0").await, Err(Error::Closed(CloseReason::Full))));
+    for name in &names[1..128] {
+        open.push(connect(&rig, name).await.unwrap());
+    }
+}
+
+#[tokio::test]
+async fn a_connection_whose_host_has_stopped_answering_gives_way_to_its_tokens_next() {
+    let (rig, one) = (Rig::tcp(None), TokenLimits { connections: Some(1), ..TokenLimits::default() });
+    rig.settings
+        .access
+        .admit_only("credential", &[Token::new("bot", &[Scope::Read], TokenHash::of("bot"), one)]);
+    let mut dead = std::net::TcpStream::connect(rig.address()).unwrap();
+    let mut hello = PREAMBLE.to_vec();
+    encode_request(&Request::Hello { version: VERSION, credential: "bot".into() }, &mut hello);
+    dead.write_all(&hello).and_then(|()| dead.read_exact(&mut [0])).unwrap();
+    assert!(matches!(connect(&rig, "bot").await, Err(Error::Closed(CloseReason::Full))));
+    // Its socket now drops every packet.
+    SockRef::from(&dead).attach_filter(&[SockFilter::new(BPF_RETURN, 0, 0, 0)]).unwrap();
+    let cut_at = Instant::now();
+    let mut next = loop {
+        match connect(&rig, "bot").await {
+            Ok(connection) => break connection,
+            Err(_) => tokio::time::sleep(Duration::from_millis(50)).await,
+        }
+    };
+    assert!(cut_at.elapsed() < Duration::from_secs(9), "the node gives any such connection up after 10 s");
+    assert!(matches!(connect(&rig, "bot").await, Err(Error::Closed(CloseReason::Full))));
+    next.receive().await.unwrap();
+}
+
+#[tokio::test]
 async fn a_reader_that_has_left_gives_up_its_tokens_connection_at_once() {
     let rig = rig(&[("bot", Scope::Read, TokenLimits { connections: Some(1), ..TokenLimits::default() })]);
     let target = rig.target.clone().with_credential("bot");
@@ -129,7 +175,7 @@ async fn a_flood_that_overloads_the_node_gets_no_other_token_refused() {
     for id in 0..200 {
         assert_eq!(refusal(&mut flood, id).await, None);
     }
-    rig.core().pace = Some((std::time::Duration::from_millis(10), std::time::Instant::now()));
+    rig.core().pace = Some((Duration::from_millis(10), Instant::now()));
     let mut refused = 0;
     let flooding = async {
         for id in 1000.. {

@@ -1,5 +1,5 @@
 //! The ids of the orders from before this start. There may be millions, and the node takes no order until it has them
-//! all, so each costs one write to a table, and 10 or 16 bytes.
+//! all, so each costs one write to a table, and 12 or 16 bytes.
 
 use std::collections::BTreeMap;
 
@@ -54,6 +54,7 @@ impl EarlierIds {
         let Self { families, indexed } = self;
         (families.chunks_by_family, families.runs, indexed.lasts, indexed.runs) = Default::default();
         families.chunks.pop();
+        families.sorted.pop();
         indexed.chunks.pop();
     }
 }
@@ -92,12 +93,15 @@ impl Run {
 }
 
 /// A **family** of ids has the same low half, as those do that the libraries make in one second. They need no index: a new
-/// order is of a later family, and a retry searches the few chunks that hold its own.
+/// order is mostly of a later family, and any other searches the few chunks that hold its own. Time-based UUIDs are all
+/// of one family, so that search must be quick too.
 #[derive(Default)]
 struct Families {
     chunks_by_family: BTreeMap<u64, Vec<u32>>,
     /// Seven bytes of each id's hash, and three of its order's.
     chunks: Vec<Vec<[u8; 10]>>,
+    /// The places in each full chunk, in the order of their hashes.
+    sorted: Vec<Vec<u16>>,
     runs: Runs,
     last_family: u64,
 }
@@ -118,7 +122,32 @@ impl Families {
             own.push(chunk);
         }
         push(&mut self.chunks, self.runs.slots, Self::slot(id, sum));
+        let slots = &self.chunks[chunk as usize];
+        if slots.len() == CHUNK_IDS {
+            let mut keys =
+                Vec::from_iter(slots.iter().zip(0..).map(|(it, place)| Self::rank(it) << 16 | place));
+            keys.sort_unstable();
+            self.sorted.truncate(chunk as usize);
+            self.sorted.push(keys.iter().map(|&it| it as u16).collect());
+        }
         true
+    }
+
+    /// The first six bytes of its hash.
+    fn rank(slot: &[u8; 10]) -> u64 {
+        u64::from_le_bytes(*slot.first_chunk().expect("it is longer")) & (u64::MAX >> 16)
+    }
+
+    /// The places in a chunk that may have the hash of `wanted`, the last first.
+    fn places(&self, number: usize, wanted: &[u8; 10]) -> impl Iterator<Item = usize> {
+        let (chunk, rank) = (&self.chunks[number], Self::rank(wanted));
+        let (sorted, unsorted) = match chunk.len() {
+            CHUNK_IDS => (&self.sorted[number][..], 0..0),
+            length => (&[][..], 0..length),
+        };
+        let rank_at = move |place: &u16| Self::rank(&chunk[usize::from(*place)]);
+        let up_to = sorted[..sorted.partition_point(|it| rank_at(it) <= rank)].iter().rev();
+        up_to.take_while(move |it| rank_at(it) == rank).map(|&it| it.into()).chain(unsorted.rev())
     }
 
     fn find(&self, id: OrderId, order: &[u8]) -> Option<Known> {
@@ -126,7 +155,7 @@ impl Families {
         let wanted = Self::slot(id, checksum(order));
         own.iter().rev().find_map(|&number| {
             let chunk = &self.chunks[number as usize];
-            let place = chunk.iter().rposition(|slot| slot[..7] == wanted[..7])?;
+            let place = self.places(number as usize, &wanted).find(|&it| chunk[it][..7] == wanted[..7])?;
             Some(self.runs.known(number * CHUNK_IDS as u32 + place as u32, chunk[place] == wanted))
         })
     }
@@ -206,6 +235,21 @@ mod tests {
     use rand::{Rng, SeedableRng};
 
     use super::*;
+
+    #[test]
+    fn a_new_time_based_uuid_is_compared_with_few_of_its_family() {
+        let (mut ids, uuid) = (EarlierIds::default(), |time: u64| OrderId(u128::from(time) << 64 | 7));
+        (0..140_000).for_each(|time| ids.insert(uuid(time), b"buy", Sequence(time)));
+        let (families, wanted) = (&ids.families, Families::slot(uuid(140_000), 0));
+        let compared =
+            families.chunks_by_family[&7].iter().flat_map(|&it| families.places(it as usize, &wanted));
+        assert_eq!(compared.count(), 0);
+        assert!(
+            [1, 4096, 131_072, 139_999]
+                .iter()
+                .all(|&it| ids.find(uuid(it), b"buy").unwrap().sequence.0 == it)
+        );
+    }
 
     /// Libraries with right, slow and stopped clocks, among traders' own ids and a few that come again.
     #[test]
