@@ -13,3 +13,5 @@ A model that read [an earlier account](../tape-clerk-disk.md) found that it had 
 The room is fixed. No setting can limit the rest, which is the batches that the clerk has voted for and its node has yet to store. They may be the only copies of a final block, and a clerk that declined to hold them could not vote. They come to about two seconds of the venue's orders. `a_clerks_file_stays_small_under_any_load` is expected to fail.
 
 Among four clerks or more, the file [now refers to most batches](../clerks-at-their-floor.md) in the node's log. It still holds 51 bytes for each in a proposal, and copies of those whose block has waited 5 s. Fewer clerks copy everything, as the test's lone clerk does.
+
+The [disk's budget](../one-budget-for-the-disk.md) now leaves room for the file, and a clerk stops voting once its node is 20 s behind, which bounds it in time. A limit in bytes would let one clerk's setting slow the whole venue, or take that clerk's vote away in each burst.

@@ -105,6 +105,10 @@ impl NodeConfig {
         }
     }
 
+    pub fn clerk_dir(&self) -> PathBuf {
+        self.data_dir.join("clerk")
+    }
+
     pub fn posts_file(&self) -> PathBuf {
         self.posts_file.clone().unwrap_or_else(|| self.key_file.with_file_name("posts.toml"))
     }

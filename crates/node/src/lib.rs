@@ -18,6 +18,7 @@ pub mod archive;
 mod chores;
 mod clocks;
 mod config_watch;
+pub mod disk_budget;
 mod dispatch;
 mod driver;
 mod gate;

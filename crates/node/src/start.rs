@@ -16,6 +16,7 @@ use evencast_types::NodeId;
 use crate::chores::{Chores, NodeChores};
 use crate::clocks::Clocks;
 use crate::config_watch::{ConfigWatch, Reading};
+use crate::disk_budget::DiskBudget;
 use crate::dispatch::Dispatch;
 use crate::driver::{Driver, Pieces};
 use crate::horizon::Horizon;
@@ -30,8 +31,6 @@ use crate::tape::{self, Tape};
 use crate::tuning;
 use crate::venue_watch::VenueWatch;
 
-/// The tape keeps one byte for this many of the log's retention.
-const TAPE_SHARE: u64 = 4;
 const OPEN_AGAIN: Duration = Duration::from_secs(1);
 const EIO: i32 = 5;
 
@@ -63,7 +62,12 @@ pub fn assemble(config_file: &Path, parts: Parts) -> anyhow::Result<(Driver, Cho
     let dispatch =
         Dispatch::new(plan, Arc::clone(&shared), parts.on_burst).context("cannot start a sending thread")?;
     permit_old_log(config, &permit, roster.name(), me);
-    let log = open_log(config, roster.name(), me, &dispatch, &signals)?;
+    let budget = DiskBudget::of(config);
+    if budget.log_bytes < config.log.retention_bytes() {
+        let mib = budget.log_bytes >> 20;
+        tracing::warn!("the disk is too small for `retention_mib`, so the node goes by {mib} in its place");
+    }
+    let log = open_log(config, budget, roster.name(), me, &dispatch, &signals)?;
     if permit.is_given() && !log.reader().tail().0.is_empty() {
         tracing::warn!(
             "--found is only for a venue's first start; if the clerks lost their disks, it could split the venue"
@@ -109,10 +113,10 @@ pub fn assemble(config_file: &Path, parts: Parts) -> anyhow::Result<(Driver, Cho
         secret: secret.clone(),
         roster: Arc::clone(&roster),
         dir: tape_dir,
-        clerk_dir: config.data_dir.join("clerk"),
+        clerk_dir: config.clerk_dir(),
         permit,
         clock_file: SavedFile::clock(&config.data_dir),
-        retention_bytes: config.log.retention_bytes() / TAPE_SHARE,
+        retention_bytes: budget.tape_bytes(),
         reader: tape_reader,
         log: log_reader,
         log_ends,
@@ -170,18 +174,15 @@ fn permit_old_log(config: &NodeConfig, permit: &Permit, venue: &str, node: NodeI
 
 fn open_log(
     config: &NodeConfig,
+    budget: DiskBudget,
     venue: &str,
     node: NodeId,
     dispatch: &Dispatch,
     signals: &Signals,
 ) -> anyhow::Result<Log> {
     let dir = config.log_dir();
-    let options = evencast_store::Options {
-        dir,
-        venue: venue.to_owned(),
-        node,
-        retention_bytes: config.log.retention_bytes(),
-    };
+    let options =
+        evencast_store::Options { dir, venue: venue.to_owned(), node, retention_bytes: budget.log_bytes };
     let pause = || {
         std::thread::sleep(OPEN_AGAIN);
         !matches!(signals.take(), Some(Request::Stop))

@@ -104,6 +104,11 @@ impl Finals {
         })
     }
 
+    /// When the first block after the first `blocks` became final here.
+    pub fn final_since(&self, blocks: u64) -> Option<Instant> {
+        self.blocks.get(self.place_of(blocks)).map(|it| it.since)
+    }
+
     /// The node has stored the first `blocks`.
     pub fn stored(&mut self, blocks: u64, now: Instant) {
         self.undelivered.retain(|it| it.tip().blocks > blocks);

@@ -1,11 +1,11 @@
 //! Checks of the machine itself.
 
-use std::fs;
 use std::io::{self, Write};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
 use evencast_config::NodeConfig;
+use evencast_node::disk_budget::{DiskBudget, free_and_held_bytes, nearest_folder};
 use evencast_node::status::Status;
 use evencast_sys::host::checks::{self, WANTED_BUFFER_BYTES};
 use indicatif::HumanBytes;
@@ -84,9 +84,9 @@ pub fn disk(config: &NodeConfig, running: Option<&Status>) -> Finding {
         );
     }
     let log_dir = config.log_dir();
-    // The node makes the directories that are missing.
-    let dir = log_dir.ancestors().find(|dir| dir.is_dir()).unwrap_or(Path::new("."));
-    let (commit, free_bytes) = match commit_time(dir).and_then(|commit| Ok((commit, free_bytes(dir)?))) {
+    let dir = nearest_folder(&log_dir);
+    let measured = commit_time(dir).and_then(|commit| Ok((commit, free_and_held_bytes(config)?)));
+    let (commit, (free_bytes, held_bytes)) = match measured {
         Ok(measured) => measured,
         Err(error) => {
             return Grade::Failure
@@ -94,21 +94,19 @@ pub fn disk(config: &NodeConfig, running: Option<&Status>) -> Finding {
                 .fix("give the node's user a data_dir of its own, with free space");
         }
     };
-    let files = fs::read_dir(&log_dir).into_iter().flatten().flatten();
-    let used_bytes: u64 = files.filter_map(|file| file.metadata().ok()).map(|file| file.len()).sum();
-    let retention_bytes =
-        evencast_store::allowed_bytes(config.log.retention_bytes(), Some(free_bytes + used_bytes));
+    let (budget, room) = (DiskBudget::of(config), free_bytes + held_bytes);
+    let retention_bytes = budget.log_within(room);
     let lasts = format!(
         "; a log of {} lasts {} minutes at 20,000 orders/s",
         HumanBytes(retention_bytes),
         retention_bytes / PEAK_BYTES_PER_MINUTE
     );
     let seen = format!("{} free, {} us for a commit", HumanBytes(free_bytes), commit.as_micros());
-    if free_bytes + used_bytes < retention_bytes + retention_bytes / 8 {
+    if room < budget.needs(room) {
         Grade::Failure
             .seen(format!(
-                "{seen}: the log would fill the disk before it reaches {}",
-                HumanBytes(retention_bytes)
+                "{seen}: the log, the tape and the clerk's file would fill the disk for good, since they can keep {}",
+                HumanBytes(budget.needs(room))
             ))
             .fix("free some space, or lower retention_mib under [log]")
     } else if commit > GOOD_COMMIT {
@@ -128,11 +126,6 @@ fn commit_time(dir: &Path) -> io::Result<Duration> {
     };
     let mut times = (0..DISK_SAMPLES).map(commit).collect::<io::Result<Vec<_>>>()?;
     Ok(*times.select_nth_unstable(DISK_SAMPLES / 2).1)
-}
-
-fn free_bytes(dir: &Path) -> io::Result<u64> {
-    let space = nix::sys::statvfs::statvfs(dir)?;
-    Ok(space.blocks_available() * space.fragment_size())
 }
 
 #[cfg(test)]

@@ -329,3 +329,16 @@ fn a_clerks_file_grows_only_by_the_room_that_it_is_given() {
 fn a_clerks_file_stays_small_under_any_load() {
     assert!(largest_file(1, 40_000.0) < 3, "open bug 83.20");
 }
+
+#[test]
+fn a_clerk_whose_node_stores_ever_later_stops_before_it_holds_much() {
+    let mut venue = running(33, 4, 4);
+    venue.orders_per_s = 20.0;
+    // The nodes still store some blocks in every second, but at a fifth of the pace.
+    let has_stopped = (0..80).any(|_| {
+        venue.tape_sync_ms += 2000;
+        venue.run(500);
+        matches!(venue.status(0).unwrap().standing, Standing::Failed(_))
+    });
+    assert!(has_stopped && venue.tape_sync_ms > 40_000, "{}", venue.tape_sync_ms);
+}
