@@ -2,13 +2,13 @@
 
 A model found it on real daemons, while it repeated [204.1](204.1-a-removal-does-not-wait-for-the-log.md). It breaks Recovery, and Agreement, since one node's subscribers get confirmed orders that another's never do.
 
-**How it showed.** The old members of that venue died while the two new ones were fetching from them, and the signers removed them. The new member with more orders gave up the rest within seconds, and told subscribers of a `gap`. The other still said "catching up" after 120 s. It fetched none of the orders that its peer had. Its subscribers got the first 116 to 239 of 3,000 confirmed orders and then `live`, with no `gap`. It does take orders.
+**How it showed.** The old members of that venue died while the two new ones were fetching from them, and the signers removed them. The new member with more orders gave up the rest within seconds, and told subscribers of a `gap`. The other still said "catching up" after 120 s. It fetched none of the orders that its peer had. Its subscribers got the first 116 to 239 of 3,000 confirmed orders and then `live`, with no `gap`. It does take orders, and a restart cured it in two runs of two.
 
-It showed in 2 of 2 runs of the script, which stops one new member for a few seconds so that it has less. Without that it showed in 1 of 3. It also followed each time that 204.1 showed, and in two runs of a draft of [204.2](204.2-a-short-partition-lets-a-removal-through.md).
+It showed in 2 of 2 runs of the script, which stops one new member for a few seconds so that it has less. Without that it showed in 1 of 3. It also followed each time that 204.1 showed, and in two runs of a draft of [204.2](204.2-a-short-partition-lets-a-removal-through.md). The control, in which the old members die later, passed.
 
 **The cause, by reading.** A removed member's batches are proved only by a walk back from the tape's last one, which nobody has. `Search::is_gone`, in crates/proto/src/repair/search.rs, gives a hole up only if most of those asked are `lacking`. The peer keeps some of the hole, so it is not. `handle_lack` would change that, but is not called for an empty answer. A holder that has failed to give anything does not count as lacking either.
 
-**Elsewhere, by reading.** It should take only that over a third of the assessors have such a part. Two members of four that were away for longer than the others' logs, while the fourth was removed, may do. A revoked key walks in the same way.
+**Elsewhere.** Retention alone did not cause it. Members that were away for longer than the others' logs, while a publisher was removed or revoked, caught up in one run each. After the removal their peers still had that publisher's last batch.
 
 **A proposed fix.** Let a peer say that it has passed over the batch that a walk needs, and count that as lacking.
 

@@ -112,8 +112,8 @@ def play(kind, n):
         side = [1, 2] if kind == "backlog" else members
         rig.block(rig.apart(side, members if kind == "outage" else members[2:]))
         time.sleep(rng.uniform(5, float(OPTIONS.get("longest", 25)))), rig.block()
-        for _ in range(rng.choice((0, 1, 3))):
-            time.sleep(rng.uniform(0, 1.5)), rig.kill(n := rng.choice(members)), start(n)
+        for _ in range(rng.choice((1, 3))):
+            time.sleep(rng.uniform(0, 1.5)), play(rng.choice(("kill", "power", "power")), rng.choice(members))
     elif kind == "away":
         rig.kill(n := members[-1]), time.sleep(30), start(n)
     elif kind == "calm":

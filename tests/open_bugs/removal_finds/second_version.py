@@ -1,0 +1,1 @@
+../../cases/second_version.py
