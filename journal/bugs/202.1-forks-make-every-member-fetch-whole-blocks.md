@@ -8,7 +8,7 @@ A model found it in [the run of 1,000 real daemons](../a-thousand-after-the-stal
 
 **Why no test saw it.** The simulator hands each node the final batches, and runs no replicas, with or without `--real-clerks`. The replicas' own tests had streams that lacked batches, but none with another version.
 
-**Fix.** A brief already carried the openings, which no stream has before they are final. It now also carries the batches of members that its writer knows to have forked, up to 1 MiB. 8faa7a69 reads such a brief as it is. The tape's thread now hears of a fork within 20 ms, and not 250.
+**Fix.** A brief already carried the openings, which no stream has before they are final. It now also carries the batches of members that its writer knows to have forked, up to 1 MiB, which [patches](../patches.md) have since cut to 16 KiB. 8faa7a69 reads such a brief as it is. The tape's thread now hears of a fork within 20 ms, and not 250.
 
 | 62 replicas behind 2 clerks, in virtual time, 80 ms apart, with 10,000 batches a second | Blocks behind, at worst | Sent to one member in 4 s |
 |---|---|---|

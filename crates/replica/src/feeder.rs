@@ -8,39 +8,30 @@ use evencast_tape::Ledger;
 use evencast_types::{Instant, NodeId};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use rustc_hash::FxHashMap;
 
 use crate::Outbox;
 use crate::archive::{Audience, Found, ReadError, Reader};
 use crate::note::{Form, MOST_WINDOWS, Note, PIECE_BYTES, PRESENT, WINDOW_BYTES, WINDOW_PIECES};
+use crate::purse::{Purse, Reading};
 
 /// A follower renews it three times as often.
 pub(crate) const LEASE: Duration = Duration::from_millis(1500);
 /// Those that are turned away follow other members, so the busiest clerks' load does not grow with the venue.
 const MOST_FOLLOWERS: usize = 256;
-/// The members' shares together are this many pieces a second, and so is the pool that those use who have spent theirs.
-const PIECES_PER_S: u32 = 10_000;
 /// Peers who ask for one old segment after another must leave the thread time for its own tape.
 const SCAN_EVERY: Duration = Duration::from_millis(100);
 /// Longer than a transfer of it takes.
 const PRESENT_FOR: Duration = Duration::from_secs(2);
-/// Reading and checking so much of a record costs a peer as much as a piece.
-const BYTES_PER_PRICE: u32 = 16 << 10;
-/// About a twentieth of the thread's time. Beyond that, long records go out unchecked.
-const CHECKED_BYTES_PER_S: f64 = 50e6;
-const BURST: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(crate) struct Feeder {
     /// By lot, so that colluders who come first get no more than their share of the places.
     followers: BTreeMap<(u64, NodeId), Instant>,
     seed: [u8; 32],
-    /// When each peer that has asked lately will have paid for its answers, and the same for the pool.
-    paid_at: FxHashMap<NodeId, Instant>,
-    pool_paid_at: Instant,
+    purse: Purse,
     scans: Scans,
-    /// When it will have earned the time for the records that it has checked in full before sending them.
-    checks_paid_at: Instant,
+    /// Beyond it, long records go out unchecked.
+    checks: Reading,
     present: Present,
 }
 
@@ -117,13 +108,7 @@ impl Feeder {
         ask: Ask,
         out: &mut Outbox,
     ) {
-        let each = Duration::from_secs(1) / PIECES_PER_S;
-        let share = self.paid_at.entry(from).or_default();
-        let (paid_at, price) = match *share <= now + BURST {
-            true => (share, each * members as u32),
-            false if self.pool_paid_at <= now + BURST => (&mut self.pool_paid_at, each),
-            false => return,
-        };
+        let Some(account) = self.purse.open(now, from, members) else { return };
         if tape.needs_scan(ask.number) && !self.scans.admits(now, from) {
             return;
         }
@@ -134,12 +119,10 @@ impl Feeder {
             }
             true
         } else {
-            answer(tape, from, &ask, (now >= self.checks_paid_at, &mut checked_bytes), out).is_some()
+            answer(tape, from, &ask, (self.checks.is_earned(now), &mut checked_bytes), out).is_some()
         };
-        *paid_at =
-            now.max(*paid_at) + price * ((1 + out.len() - before) as u32 + checked_bytes / BYTES_PER_PRICE);
-        let earning = Duration::from_secs_f64(f64::from(checked_bytes) / CHECKED_BYTES_PER_S);
-        self.checks_paid_at = self.checks_paid_at.max(now - BURST) + earning;
+        account.charge(now, out.len() - before, checked_bytes);
+        self.checks.charge(now, checked_bytes);
         if !is_sound {
             return;
         }

@@ -83,6 +83,10 @@ impl Follower {
         &self.peers
     }
 
+    pub fn peer(&self, id: NodeId) -> Option<&Peer> {
+        self.peers.iter().find(|it| it.id == id)
+    }
+
     pub fn take_peers(&mut self) -> Vec<Peer> {
         std::mem::take(&mut self.peers)
     }

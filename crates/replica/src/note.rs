@@ -69,6 +69,22 @@ pub enum Note<'a> {
     },
     /// A clerk's answer to `Reach`, while its tape is far behind though it hears a quorum.
     Starved,
+    /// Release 0.5.0 ignores these.
+    Patch(#[serde(borrow)] PatchNote<'a>),
+}
+
+/// For the few batches of a block that a member's stream lacks, or has in another version. A block's places are counted in
+/// order of publisher and sequence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PatchNote<'a> {
+    /// Two bytes for each of the sender's batches, from that place on.
+    Compare { block: u64, from: u32, salt: u128, prints: &'a [u8] },
+    /// Within that range of places, the hash and size of each batch whose print is another.
+    Differing { block: u64, places: (u32, u32), marks: &'a [u8] },
+    /// Send up to a window of these batches, of block `first` and later ones.
+    AskBatches { ask: u32, first: u64, spots: &'a [u8] },
+    /// Part of the answer, which is empty if the sender has none of them.
+    Batches { ask: u32, total: u32, offset: u32, bytes: &'a [u8] },
 }
 
 /// What a clerk's answer adds to its host's clock, and how far it is then ahead of the venue's time.

@@ -13,10 +13,15 @@ use crate::follower::Follower;
 use crate::vetting::Signers;
 
 /// A stream that lacks more at one look is far behind, and is told nothing further.
-const MOST_LACKED: usize = 1024;
+pub(crate) const MOST_LACKED: usize = 1024;
 /// After so many places, later briefs wait for the next turn. Checking a certificate counts as the second number.
 const PLACES_PER_LOOK: usize = 4096;
 const PLACES_PER_CERTIFICATE: usize = 256;
+
+/// Whether the whole entry is cheaper than so many of its batches.
+pub(crate) fn lacks_most(lacked: usize, places: usize) -> bool {
+    lacked >= MOST_LACKED || 2 * lacked > places
+}
 
 /// A batch that the stream should fetch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

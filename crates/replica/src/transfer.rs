@@ -21,7 +21,7 @@ const LARGEST_ENTRY_BYTES: u32 = 512 << 20;
 /// Answers may come late, so what was asked for adds up, as far as this.
 const MOST_PIECES_OWED: usize = 2 * MOST_WINDOWS as usize * WINDOW_PIECES;
 /// Windows that came together would crowd the timed copies in the socket.
-const WINDOW_EVERY: Duration = Duration::from_millis(5);
+pub(crate) const WINDOW_EVERY: Duration = Duration::from_millis(5);
 
 struct Part {
     next: u64,

@@ -10,7 +10,7 @@ use crate::entry::{Entry, next_part};
 
 /// All that is held of one entry that no certificate bears out yet. The blocks of two of the largest proposals fit.
 pub(crate) const MOST_UNPROVEN_BYTES: usize = 32 << 20;
-pub(crate) const MOST_BRIEF_BYTES: usize = 4 << 20;
+const MOST_BRIEF_BYTES: usize = 4 << 20;
 
 /// Whose certificates count.
 #[derive(Clone, Copy)]

@@ -110,6 +110,10 @@ impl Stream for Logged<'_> {
         self.2.read_ahead(places);
     }
 
+    fn is_barred(&self, publisher: NodeId) -> bool {
+        self.1.accused.binary_search(&publisher).is_ok()
+    }
+
     fn has_started(&self) -> bool {
         self.1.has_met_peers
     }

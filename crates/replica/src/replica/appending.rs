@@ -3,7 +3,6 @@
 use std::cell::LazyCell;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use evencast_batch::Suite;
@@ -11,16 +10,12 @@ use evencast_batch::batch::Batch;
 use evencast_tape::{Certified, Evidence, Rejection, Signed};
 use evencast_types::{Instant, NodeId};
 
+use super::lacking::STREAM_PATIENCE;
 use super::{Replica, Stream, Trouble};
 use crate::Entry;
 use crate::note::Form;
 use crate::vetting::{Signers, VettedBrief};
 
-/// How long the stream has to bring a final batch, before the tape fetches it too.
-const STREAM_PATIENCE: Duration = Duration::from_millis(100);
-/// The same, once it has been told whom to ask. It covers a round trip around the world.
-const FETCH_PATIENCE: Duration = Duration::from_millis(500);
-const LOOK_AGAIN: Duration = Duration::from_millis(10);
 const MOST_UNREAD: usize = 8;
 
 impl<S: Suite> Replica<S> {
@@ -69,19 +64,22 @@ impl<S: Suite> Replica<S> {
             }
             self.kept_brief = Some((brief, peer, now + STREAM_PATIENCE));
         }
-        let (roster, first, is_due) =
-            (Arc::clone(&self.roster), self.ledger.blocks(), now >= self.read_again_at);
+        if let Some((entry, brief, peer)) = self.patcher.take(now, &self.ledger, stream) {
+            self.follower.want_briefs();
+            return self.append(now, entry, Some((peer, &brief.signed)));
+        }
+        let (roster, first) = (Arc::clone(&self.roster), self.ledger.blocks());
         let signers = Signers { roster: &roster, least_committee: self.ledger.tip().term().1 };
         if let Some((peer, why)) = self.follower.prove::<S>(signers) {
             self.refuse(now, Some(peer), why);
         }
-        let mut unread = None;
+        let mut unread = Vec::new();
         for (peer, form, bytes) in self.follower.ready() {
             let has_grown = match form {
                 Form::Whole => self.take_whole(now, peer, bytes, signers, stream),
                 _ => self.follower.brief::<S>(peer, first, signers).map(|brief| {
                     let Some(brief) = brief else { return false };
-                    unread.get_or_insert_with(|| (Arc::clone(&brief), peer, now + STREAM_PATIENCE));
+                    unread.push((peer, Arc::clone(&brief)));
                     self.take_brief(now, peer, brief, stream)
                 }),
             };
@@ -92,24 +90,7 @@ impl<S: Suite> Replica<S> {
                 Err(why) => self.refuse(now, Some(peer), why),
             }
         }
-        let since = *self.lacking_since.get_or_insert(now);
-        // A joiner lacks whole entries, and a stream that is behind may have the batches in its queue.
-        if let Some(&(_, peer, _)) = unread.as_ref().filter(|_| self.is_caught_up && stream.has_room())
-            && self.scouting.look::<S>(peer, &mut self.follower, (&self.ledger, signers), stream)
-                == Err(Rejection::Uncertified)
-        {
-            self.follower.shun(now, peer);
-        }
-        let patience =
-            if self.scouting.has_sought(self.ledger.blocks()) { FETCH_PATIENCE } else { STREAM_PATIENCE };
-        if unread.is_none() {
-            self.lacking_since = None;
-        } else if now >= since + patience && stream.has_room() {
-            (self.foresight.is_needed, self.kept_brief) = (true, unread);
-            self.follower.want_batches(now, &mut self.out);
-        } else if is_due {
-            self.read_again_at = now + LOOK_AGAIN.max((now - since) / 4).min(STREAM_PATIENCE);
-        }
+        self.handle_unread(now, &unread, signers, stream);
         false
     }
 
@@ -127,13 +108,18 @@ impl<S: Suite> Replica<S> {
             self.handle_too_old(now, peer, signed.tip().blocks);
             return Ok(false);
         }
-        let mut places = entry.certified.blocks.iter().flat_map(|block| &block.entries).peekable();
-        if places.peek().is_some() && signed.tip().blocks > self.ledger.blocks() {
-            if places.all(|it| stream.batch_ending(it.publisher, it.end).is_some()) {
+        let places = || entry.certified.blocks.iter().flat_map(|block| &block.entries);
+        if places().next().is_some() && signed.tip().blocks > self.ledger.blocks() {
+            let (most, lacked) = (
+                places().count() / 4,
+                places().filter(|it| stream.batch_ending(it.publisher, it.end).is_none()),
+            );
+            let lacked = lacked.take(most + 1).count();
+            // Patches will do for so few.
+            if lacked <= most {
                 self.follower.want_briefs();
-            } else {
-                self.foresight.is_needed = true;
             }
+            self.foresight.is_needed |= lacked > 0;
         }
         Ok(self.append(now, entry, Some((peer, &signed))))
     }
