@@ -103,6 +103,8 @@ pub struct Gossip {
     trusts_peers: bool,
     me: Option<NodeId>,
     in_office: Option<u32>,
+    /// The committee of this node's last block, however old that is.
+    last_in_office: Option<u32>,
     /// The last fetch of handovers, and its round.
     seeking: Option<(NodeId, Fetch)>,
     sought_in: u64,
@@ -135,6 +137,7 @@ impl Gossip {
             trusts_peers: false,
             me: None,
             in_office: None,
+            last_in_office: None,
             seeking: None,
             sought_in: 0,
             rounds: 0,
@@ -164,6 +167,7 @@ impl Gossip {
         let is_recent =
             self.chain.terms().committees().last().is_some_and(|it| it.from <= named.max(committee));
         self.in_office = Some(committee).filter(|&it| is_recent || self.in_office == Some(it));
+        self.last_in_office = Some(committee);
     }
 
     pub fn handovers_mut(&mut self) -> &mut Handovers {
