@@ -6,7 +6,7 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 use evencast_client::{Block, Event, Health, Positions};
-use evencast_types::{NodeId, OrderId, Refusal, WallTime};
+use evencast_types::{Act, Lapse, NodeId, OrderId, Refusal, Void, WallTime, WriterTag};
 use serde::{Deserialize, Serialize};
 
 const VERSION: u32 = 1;
@@ -59,6 +59,28 @@ pub enum Fact {
     Note(Note),
     /// By the reader's number.
     Tape(u32, Taped),
+    /// A writer was given the order with these bytes.
+    Called(Digest, Call),
+    Told(Digest, Told),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Call {
+    pub firm: NodeId,
+    /// The writer's.
+    pub number: u64,
+    /// Among the writer's calls.
+    pub place: u64,
+    pub expires: bool,
+}
+
+/// How a writer's order ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Told {
+    Counts,
+    NeverCounts,
+    Unknown,
 }
 
 /// What a reader of the tape was shown.
@@ -73,6 +95,9 @@ pub enum Taped {
         digest: Digest,
         end: WallTime,
         orders: Vec<TapedOrder>,
+        /// Each writer's firm, name and number.
+        #[serde(default)]
+        lapsed: Vec<(NodeId, Digest, u64)>,
     },
     TooOld {
         first: u64,
@@ -88,6 +113,46 @@ pub struct TapedOrder {
     pub instant: WallTime,
     pub time: WallTime,
     pub late: bool,
+    #[serde(default)]
+    pub terms: Terms,
+}
+
+/// What decides whether an order counts, and what the tape made of it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Terms {
+    pub expires: Option<WallTime>,
+    /// With its firm and its name.
+    pub writer: Option<(NodeId, Digest, Deed)>,
+    pub void: Option<Mark>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Deed {
+    Open { standby: bool },
+    Write { number: u64, turn: u64 },
+}
+
+/// Why an order is void.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Mark {
+    Expired,
+    Other,
+}
+
+impl Terms {
+    fn of(order: &evencast_client::TapeOrder) -> Self {
+        let writer = order.conditions.writer.map(|WriterTag { name, act }| {
+            let deed = match act {
+                Act::Open { standby, .. } => Deed::Open { standby },
+                Act::Write { number, turn } => Deed::Write { number, turn },
+            };
+            (order.firm.unwrap_or(order.publisher), Digest::of(name.as_str().as_bytes()), deed)
+        });
+        let void = order.void.map(|it| if it == Void::Expired { Mark::Expired } else { Mark::Other });
+        Self { expires: order.conditions.expires, writer, void }
+    }
 }
 
 impl Taped {
@@ -99,11 +164,14 @@ impl Taped {
             instant: it.instant,
             time: it.time,
             late: it.late,
+            terms: Terms::of(it),
         };
         let (number, end, orders) = (block.number, block.end, Vec::from_iter(block.orders.iter().map(order)));
-        let all = (number, end, block.hash.0, block.roster, &orders);
+        let lapse = |it: &Lapse| (it.firm, Digest::of(it.name.as_str().as_bytes()), it.number);
+        let lapsed = Vec::from_iter(block.lapsed.iter().map(lapse));
+        let all = (number, end, block.hash.0, block.roster, &orders, &lapsed);
         let digest = Digest::of(&postcard::to_stdvec(&all).expect("plain data"));
-        Self::Block { number, digest, end, orders: if is_new(digest) { orders } else { Vec::new() } }
+        Self::Block { number, digest, end, lapsed, orders: if is_new(digest) { orders } else { Vec::new() } }
     }
 }
 

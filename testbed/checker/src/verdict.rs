@@ -20,6 +20,9 @@ pub enum Promise {
     InSequence,
     Numbers,
     Retry,
+    Expiry,
+    Turns,
+    Fence,
     Agreement,
     Proof,
     Retention,
@@ -73,6 +76,11 @@ pub struct Tally {
     /// The orders in those, and how many of them are marked late.
     pub taped: u64,
     pub taped_late: u64,
+    pub expired: u64,
+    /// Of writers, with their orders that count.
+    pub openings: u64,
+    pub lapses: u64,
+    pub counted: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -127,6 +135,10 @@ impl Tally {
         self.blocks += other.blocks;
         self.taped += other.taped;
         self.taped_late += other.taped_late;
+        self.expired += other.expired;
+        self.openings += other.openings;
+        self.lapses += other.lapses;
+        self.counted += other.counted;
         self.isolations += other.isolations;
         self.slowest_cut_off_ms = self.slowest_cut_off_ms.max(other.slowest_cut_off_ms);
         self.slowest_catch_up_ms = self.slowest_catch_up_ms.max(other.slowest_catch_up_ms);
@@ -152,6 +164,13 @@ impl fmt::Display for Tally {
         let Self { blocks, taped, taped_late, .. } = self;
         if *blocks > 0 {
             writeln!(f, "{blocks} blocks of the tape with {taped} orders, {taped_late} of them late")?;
+        }
+        let Self { openings, lapses, counted, expired, .. } = self;
+        if *openings > 0 {
+            writeln!(
+                f,
+                "{openings} writers, of which {lapses} lapsed: {counted} orders count, {expired} expired"
+            )?;
         }
         if self.roster_changes > 0 {
             writeln!(f, "{} removals, rotations and revocations", self.roster_changes)?;

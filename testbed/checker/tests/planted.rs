@@ -452,11 +452,18 @@ fn a_warning_that_outlasts_its_fault() {
 fn block(number: u64, orders: &[(u128, u64, u64)]) -> Taped {
     let order = |&(id, sequence, time_ns)| {
         let time = WallTime::from_nanos(time_ns);
-        TapedOrder { ticket: ticket(id), sequence, instant: time, time, late: false }
+        TapedOrder {
+            ticket: ticket(id),
+            sequence,
+            instant: time,
+            time,
+            late: false,
+            terms: Default::default(),
+        }
     };
     let (digest, end) =
         (Digest::of(format!("{orders:?}").as_bytes()), WallTime::from_nanos(100 * (number + 1)));
-    Taped::Block { number, digest, end, orders: orders.iter().map(order).collect() }
+    Taped::Block { number, digest, end, lapsed: Vec::new(), orders: orders.iter().map(order).collect() }
 }
 
 #[test]

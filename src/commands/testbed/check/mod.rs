@@ -127,6 +127,9 @@ pub struct LabVenue {
     /// The interfaces that traders and subscribers use
     #[arg(long, value_enum, value_delimiter = ',', default_value = "rust")]
     clients: Vec<Interface>,
+    /// Have writers that fence each other and lapse, in place of traders and subscribers
+    #[arg(long, conflicts_with = "clients")]
+    writers: bool,
     /// Draws the network, the orders and the faults
     #[arg(long, default_value_t = 1)]
     seed: u64,
@@ -222,6 +225,7 @@ impl Command {
                     subscribers: targets,
                     interfaces,
                     has_visitors: true,
+                    has_writers: false,
                     rate_per_s: rate.into(),
                     seed: 1,
                 })?;
@@ -294,6 +298,7 @@ impl LabVenue {
         let (out, entered) = (make(&self.out)?, evencast_lab::enter()?);
         let Self { nodes, seed, estimator, vouch, retention_mib, clients, signers, ways, .. } = self;
         let setup = lab::Setup {
+            has_writers: self.writers,
             interfaces: clients,
             has_own_files: signers,
             has_relays: ways.relays,

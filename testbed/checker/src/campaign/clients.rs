@@ -14,8 +14,8 @@ use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{interval, sleep, timeout};
 
 use super::interface::{Door, Interface, Reader, Writer};
-use super::tape_readers;
 use super::workload::{Order, Workload};
+use super::{tape_readers, writers};
 use crate::judge::judge;
 use crate::record::{Digest, Fact, Note, Sight, Step, Taped, TimedFact};
 use crate::verdict::Promise;
@@ -38,6 +38,8 @@ pub struct Setup {
     pub interfaces: Vec<Interface>,
     /// Also a subscriber that moves among nodes and interfaces, and one that reads everything again at the end.
     pub has_visitors: bool,
+    /// Writers take the place of the traders and the subscribers.
+    pub has_writers: bool,
     pub rate_per_s: f64,
     pub seed: u64,
 }
@@ -80,6 +82,10 @@ impl Recorder {
         self.removed.lock().expect("no client has panicked")
     }
 
+    pub(super) fn is_ending(&self) -> bool {
+        self.is_ending.load(Ordering::Relaxed)
+    }
+
     fn is_quiet(&self) -> bool {
         let entries = self.entries();
         let since_us = self.start.elapsed().saturating_sub(QUIET).as_micros() as u64;
@@ -100,11 +106,16 @@ pub struct Clients {
     has_visitors: bool,
     first_cursor: Positions,
     load: JoinHandle<Load>,
+    writers: JoinSet<()>,
 }
 
 impl Clients {
     /// Every node must answer at the start.
-    pub fn start(setup: Setup) -> anyhow::Result<Self> {
+    pub fn start(mut setup: Setup) -> anyhow::Result<Self> {
+        let (mut writers, each_per_s) = (JoinSet::new(), setup.rate_per_s / setup.publishers.len() as f64);
+        if setup.has_writers {
+            (setup.interfaces, setup.rate_per_s) = (Vec::new(), 0.0);
+        }
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(1 + setup.interfaces.len())
             .enable_all()
@@ -121,7 +132,7 @@ impl Clients {
             let mut nodes = Vec::new();
             for target in &setup.subscribers {
                 entrances.extend(open(target, &setup.interfaces).await?);
-                nodes.extend(entrances.last().map(|(node, _)| (*node, target.clone())));
+                nodes.push((Connection::open(target).await?.1.node, target.clone()));
             }
             tape_readers::start(&recorder, nodes).await?;
             let all = Arc::<[Entrance]>::from(entrances.as_slice());
@@ -138,10 +149,21 @@ impl Clients {
                     Cursor::unread_before(first_cursor.clone()),
                 ));
             }
+            for (target, seed) in setup.publishers.iter().zip(setup.seed..).filter(|_| setup.has_writers) {
+                writers.spawn(writers::run(recorder.clone(), target.clone(), each_per_s, seed));
+            }
             let load = Load::connect(&setup, recorder.clone()).await?;
             anyhow::Ok((entrances, first_cursor, tokio::spawn(load.run(setup.rate_per_s))))
         })?;
-        Ok(Self { runtime, recorder, entrances, has_visitors: setup.has_visitors, first_cursor, load })
+        Ok(Self {
+            runtime,
+            recorder,
+            entrances,
+            has_visitors: setup.has_visitors,
+            first_cursor,
+            load,
+            writers,
+        })
     }
 
     pub fn note(&self, note: Note) {
@@ -154,9 +176,10 @@ impl Clients {
     /// Call it when every fault has been put right. It stops the load, waits for every outcome, has
     /// each node confirm one more order, and lets the subscribers finish.
     pub fn finish(self) -> anyhow::Result<Vec<TimedFact>> {
-        let Self { runtime, recorder, entrances, has_visitors, first_cursor, load } = self;
+        let Self { runtime, recorder, entrances, has_visitors, first_cursor, load, writers } = self;
         recorder.is_ending.store(true, Ordering::Relaxed);
         runtime.block_on(async {
+            writers.join_all().await;
             load.await?.settle().await;
             if let Some(entrance) = entrances.first().filter(|_| has_visitors) {
                 let number = entrances.len() as u32 + 1;
@@ -245,7 +268,7 @@ async fn roam(recorder: Arc<Recorder>, number: u32, entrances: Arc<[Entrance]>, 
             sleep(Duration::from_millis(100)).await;
             continue;
         };
-        if recorder.is_ending.load(Ordering::Relaxed) {
+        if recorder.is_ending() {
             return stay(recorder, number, reader).await;
         }
         let _ = timeout(ROAM_EVERY, read(&recorder, number, &mut reader)).await;
@@ -282,7 +305,7 @@ impl Load {
 
     async fn run(mut self, rate_per_s: f64) -> Self {
         let (start, mut ticks, mut sent) = (Instant::now(), interval(LOAD_TICK), 0);
-        while !self.recorder.is_ending.load(Ordering::Relaxed) {
+        while !self.recorder.is_ending() {
             ticks.tick().await;
             let due = (start.elapsed().as_secs_f64() * rate_per_s) as u64;
             for _ in std::mem::replace(&mut sent, due)..due {

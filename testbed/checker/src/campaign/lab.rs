@@ -24,6 +24,8 @@ const DETOUR: Detour = Detour { extra_ns: 20_000_000, extra_hop: true };
 #[derive(Clone)]
 pub struct Setup {
     pub interfaces: Vec<Interface>,
+    /// They take the place of the traders and the subscribers.
+    pub has_writers: bool,
     pub nodes: usize,
     pub rate_per_s: f64,
     pub seed: u64,
@@ -100,6 +102,7 @@ pub fn absence(entered: Entered, setup: Setup, progress: &dyn Fn(u64, u64)) -> a
         subscribers: vec![lab.target(lonely), lab.target(away)],
         interfaces: setup.interfaces,
         has_visitors: false,
+        has_writers: setup.has_writers,
         rate_per_s: setup.rate_per_s,
         seed: setup.seed,
     };
@@ -141,7 +144,7 @@ pub fn reroute(entered: Entered, setup: Setup, progress: &dyn Fn(u64, u64)) -> a
 fn everywhere(
     lab: &Lab,
     nodes: &[NodeId],
-    Setup { rate_per_s, seed, interfaces, .. }: Setup,
+    Setup { rate_per_s, seed, interfaces, has_writers, .. }: Setup,
 ) -> clients::Setup {
     let targets: Vec<_> = nodes.iter().map(|&node| lab.target(node)).collect();
     let mut publishers = nodes.to_vec();
@@ -151,6 +154,7 @@ fn everywhere(
         subscribers: targets,
         interfaces,
         has_visitors: true,
+        has_writers,
         rate_per_s,
         seed,
     }

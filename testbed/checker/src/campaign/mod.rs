@@ -12,6 +12,7 @@ mod supervisor;
 mod tape_readers;
 pub mod virtual_time;
 mod workload;
+mod writers;
 
 pub use interface::Interface;
 pub use memory::Memory;

@@ -7,6 +7,7 @@ mod orders;
 mod readers;
 mod tape;
 mod timing;
+mod writers;
 
 use evencast_types::NodeId;
 use rustc_hash::FxHashMap;

@@ -102,7 +102,7 @@ pub fn follow(record: &[TimedFact], notes: &Notes, orders: &Orders, verdict: &mu
             Fact::Subscriber(number, ref sight) => {
                 follower.see(entry.at_us, number, by_number.entry(number).or_default(), sight);
             }
-            Fact::Trader(..) | Fact::Note(_) | Fact::Tape(..) => {}
+            Fact::Trader(..) | Fact::Note(_) | Fact::Tape(..) | Fact::Called(..) | Fact::Told(..) => {}
         }
     }
     Readers { by_number, meanings: follower.meanings }

@@ -15,17 +15,20 @@ use crate::verdict::{Promise, Verdict};
 /// The numbers under which each order is on the tape, and since when.
 type Places = FxHashMap<Ticket, Vec<Acknowledged>>;
 
-struct Block<'a> {
+pub type Blocks<'a> = BTreeMap<u64, Block<'a>>;
+
+pub struct Block<'a> {
     /// When a reader first got it.
     at_us: u64,
     digest: Digest,
     end: WallTime,
-    orders: &'a [TapedOrder],
+    pub orders: &'a [TapedOrder],
+    pub lapsed: &'a [(NodeId, Digest, u64)],
 }
 
 /// A record with no reader of the tape says nothing about it.
 pub fn check(record: &[TimedFact], notes: &Notes, orders: &Orders, readers: &Readers, verdict: &mut Verdict) {
-    let (mut blocks, mut cursors, mut has_holes) = (BTreeMap::<u64, Block>::new(), BTreeMap::new(), false);
+    let (mut blocks, mut cursors, mut has_holes) = (Blocks::new(), BTreeMap::new(), false);
     for TimedFact { at_us, fact } in record {
         let (Fact::Tape(reader, taped), when) = (fact, At(*at_us)) else { continue };
         match *taped {
@@ -39,14 +42,14 @@ pub fn check(record: &[TimedFact], notes: &Notes, orders: &Orders, readers: &Rea
                     verdict.blame(Promise::OneTape, detail);
                 }
             }
-            Taped::Block { number, digest, end, ref orders } => {
+            Taped::Block { number, digest, end, ref orders, ref lapsed } => {
                 if cursors.insert(reader, number + 1) != Some(number) {
                     verdict.blame(
                         Promise::OneTape,
                         format_args!("reader {reader} got block {number} {when}, out of turn"),
                     );
                 }
-                if blocks.entry(number).or_insert(Block { at_us: *at_us, digest, end, orders }).digest
+                if blocks.entry(number).or_insert(Block { at_us: *at_us, digest, end, orders, lapsed }).digest
                     != digest
                 {
                     verdict.blame(
@@ -67,19 +70,19 @@ pub fn check(record: &[TimedFact], notes: &Notes, orders: &Orders, readers: &Rea
     check_final(&places, orders, readers, verdict);
     if !cursors.is_empty() && !has_holes {
         check_standing(&places, notes, orders, readers, verdict);
+        super::writers::check(record, &blocks, verdict);
     }
 }
 
-fn check_order(blocks: &BTreeMap<u64, Block>, orders: &Orders, verdict: &mut Verdict) -> Places {
+fn check_order(blocks: &Blocks, orders: &Orders, verdict: &mut Verdict) -> Places {
     let (mut places, mut sequences) =
         (FxHashMap::<_, Vec<_>>::default(), FxHashMap::<NodeId, u64>::default());
     let mut reached = WallTime::ZERO;
     for (number, block) in blocks {
         verdict.tally.blocks += 1;
-        for &TapedOrder { ticket, sequence, instant, time, late } in block.orders {
+        for &TapedOrder { ticket, sequence, instant, time, late, terms } in block.orders {
             verdict.tally.taped += 1;
             verdict.tally.taped_late += u64::from(late);
-            places.entry(ticket).or_default().push(Acknowledged { at_us: block.at_us, sequence });
             if !(reached..=block.end).contains(&time) || late == (time == instant) {
                 verdict
                     .blame(Promise::TapeOrder, format_args!("{ticket} has the wrong time in block {number}"));
@@ -89,6 +92,11 @@ fn check_order(blocks: &BTreeMap<u64, Block>, orders: &Orders, verdict: &mut Ver
                 verdict
                     .blame(Promise::TapeOrder, format_args!("{ticket} is out of sequence in block {number}"));
             }
+            // A writer may send an order again, and only one of those counts.
+            if terms.writer.is_some() {
+                continue;
+            }
+            places.entry(ticket).or_default().push(Acknowledged { at_us: block.at_us, sequence });
             if orders.get(&ticket).is_none_or(|fate| fate.is_denied && fate.confirmed.is_none()) {
                 verdict.blame(
                     Promise::Taped,
