@@ -52,7 +52,7 @@ impl<S: Suite, L: Store> Core<S, L> {
         let may_check = self.allows(arrived.mono, from, fine.account);
         let is_walked = !timed && self.streams.is_walked(&header);
         let counters = &mut self.context.counters;
-        if self.streams.has(publisher, header.end()) {
+        if self.streams.has_batch(&batch) {
             counters.batches_repeated += 1;
             // Its orders have been counted, or came by repair. Only its lateness is news.
             if timed {

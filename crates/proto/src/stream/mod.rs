@@ -232,9 +232,16 @@ impl<L: Store> Streams<L> {
         self.streams[publisher.index()].allowance.allows(now) || !self.defences.has(Defence::Allowance)
     }
 
-    /// Whether the batch with this end is handed over or waiting.
+    /// Whether a batch with this end is handed over or waiting.
     pub fn has(&self, publisher: NodeId, end: Sequence) -> bool {
         end <= self.head(publisher).end || self.waiting.get(publisher, end).is_some()
+    }
+
+    /// The same for this very batch. Otherwise a publisher could shut it out with another, behind a made-up hole.
+    pub fn has_batch(&self, batch: &Batch) -> bool {
+        let (publisher, end) = (batch.header().publisher, batch.header().end());
+        end <= self.head(publisher).end
+            || self.waiting.get(publisher, end).is_some_and(|it| it.hash == batch.hash())
     }
 
     pub fn has_waiting(&self, publisher: NodeId) -> bool {

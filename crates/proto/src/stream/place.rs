@@ -22,11 +22,20 @@ const MOST_DRAINED: usize = 128;
 impl<L: Store> Streams<L> {
     pub fn accept<S: Suite>(&mut self, now: Now, context: &mut Context, checked: Checked) {
         let publisher = checked.batch.header().publisher;
-        if self.has(publisher, checked.batch.header().end()) {
+        if self.has_batch(&checked.batch) {
             context.counters.batches_repeated += 1;
             return;
         }
         self.charge(now, context, &checked);
+        if let Some(rival) = self.waiting.get(publisher, checked.batch.header().end()) {
+            let (fork, stays) =
+                (Fork::between(rival.batch.receipt(), checked.batch.receipt()), rival.is_final);
+            self.record_rivals::<S>(now.mono, context, fork);
+            // Otherwise the new one takes its rival's place, unless the two have barred their publisher.
+            if stays || checked.batch.header().count == 0 {
+                return;
+            }
+        }
         self.place::<S>(now, context, checked);
         self.drain::<S>(now, context, publisher);
     }

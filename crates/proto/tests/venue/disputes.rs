@@ -1,13 +1,13 @@
 //! One number is given two meanings, and a node gets the one that is not final.
 
-use evencast_proto::batch::{Batch, Place};
-use evencast_proto::{Record, Store};
-use evencast_types::{Roster, Rules, Sequence};
+use evencast_proto::batch::{Batch, Draft, Header, Place};
+use evencast_proto::{Production, Record, Store};
+use evencast_types::{OrderId, Roster, Rules, Sequence};
 
 use crate::ended_keys::{barring, tell_of, two_versions};
 use crate::faults::{heal, replace_disk, split};
 use crate::keys::revoke;
-use crate::net::{Net, id, member, ms, roster};
+use crate::net::{Net, id, key, member, ms, roster};
 use crate::withdrawals::{batch, head, send_copy};
 
 type Orders = Vec<(Sequence, u128)>;
@@ -207,4 +207,26 @@ fn a_new_disk_gets_the_same_chain_as_the_others_after_an_even_split() {
     net.run(ms(40_000));
     let orders = standing(&mut net, 6);
     assert!(orders.starts_with(&common) && (2..6).all(|node| standing(&mut net, node) == orders));
+}
+
+/// 203.1.
+#[test]
+fn a_batch_behind_a_made_up_hole_hides_no_other_with_its_end_and_proves_a_fork_with_it() {
+    for is_empty in [true, false] {
+        let mut net = Net::new(7, 7).started();
+        net.publish(0, 1, 10, ms(1000));
+        let last = head(&mut net, 6);
+        let plain = batch(&net, last, last.end + 1, b"plain");
+        let (end, mut draft) = (plain.header().end(), Draft::default());
+        if !is_empty {
+            draft.push(OrderId(1), b"rival");
+        }
+        let previous = Place { end: end - 1, hash: [7; 32] };
+        let header = Header { previous, first: end - u64::from(!is_empty), ..*plain.header() };
+        let rival = draft.sign::<Production>(header, &key(0), "test");
+        [rival, plain.clone()].iter().for_each(|it| send_copy(&mut net, 6, it));
+        net.run(ms(300));
+        assert_eq!(head(&mut net, 6) == plain.place(), is_empty);
+        assert_eq!(net.core(6).peer(id(0)).unwrap().barred, !is_empty);
+    }
 }
