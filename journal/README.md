@@ -12,7 +12,7 @@ The commits between 44c44f3 and **6bcc127** were joined into that one, so some i
 |---|---|
 | Distance to a listed site | [listed-sites](listed-sites.md), [suggesting-facts](suggesting-facts.md), [cost-of-facts](cost-of-facts.md), [admitting-thousands](admitting-thousands.md), [moved-addresses](moved-addresses.md), [auditors](auditors.md), [ballots](ballots.md), [watchers](watchers.md), [landing-the-watchers](landing-the-watchers.md), [own-routes](own-routes.md), [own-uplink](own-uplink.md), [first-sight](first-sight.md), [inlets](inlets.md), [large-start](large-start.md), [probe-pools](probe-pools.md), [routes-adrift](routes-adrift.md), [own-side](own-side.md), [pulses](pulses.md), [source-ports](source-ports.md), [slow-hops](slow-hops.md), [attacking-listed-sites](attacking-listed-sites.md), [attacking-0.3](attacking-0.3.md), [attacking-ballots](attacking-ballots.md), [cuts](cuts.md), [kept-hops](kept-hops.md), [unfair-shapes](unfair-shapes.md), [odd-replies](odd-replies.md), [unequal-cables](unequal-cables.md), [scarce-errors](scarce-errors.md), [last-microseconds](last-microseconds.md), [routes-taken-back](routes-taken-back.md), [checking-moved-sites](checking-moved-sites.md), [routes-that-shorten](routes-that-shorten.md), [each-form-alone](each-form-alone.md), [silent-routes](silent-routes.md), [evidence-for-fair](evidence-for-fair.md) |
 | Distance by survey | [finding-distance](finding-distance.md), [unprovable-distance](unprovable-distance.md), [gates](gates.md), [anchors](anchors.md), [floods](floods.md), [panels](panels.md), [unlisted](unlisted.md), [probe-budget](probe-budget.md), [freshness](freshness.md), [holes](holes.md), [real-routers](real-routers.md), [survey-cost](survey-cost.md), [open-venues](open-venues.md), [slow-routers](slow-routers.md), [host-only](host-only.md), [silence](silence.md), [shown-ways](shown-ways.md), [one-tracker](one-tracker.md) |
-| Sending | [calendar](calendar.md), [learning-the-link](learning-the-link.md), [sender](sender.md), [relays](relays.md), [late-side](late-side.md), [bursts](bursts.md), [crowded-wire](crowded-wire.md), [chains-in-a-burst](chains-in-a-burst.md), [sending-cheaply](sending-cheaply.md), [the-busiest-sender](the-busiest-sender.md), [last-orders](last-orders.md), [slow-senders](slow-senders.md), [posts](posts.md), [borrowed-posts](borrowed-posts.md), [ways-out](ways-out.md), [keepers](keepers.md), [placing-posts](placing-posts.md), [twins](twins.md), [signed-legs](signed-legs.md), [posts-with-neighbours](posts-with-neighbours.md), [post-clocks](post-clocks.md), [posts-under-attack](posts-under-attack.md), [posts-under-load](posts-under-load.md), [one-verdict](one-verdict.md), [stragglers](stragglers.md), [asking-the-readers](asking-the-readers.md), [posts-on-real-daemons](posts-on-real-daemons.md) |
+| Sending | [calendar](calendar.md), [learning-the-link](learning-the-link.md), [one-allowance-of-the-link](one-allowance-of-the-link.md), [sender](sender.md), [relays](relays.md), [late-side](late-side.md), [bursts](bursts.md), [crowded-wire](crowded-wire.md), [chains-in-a-burst](chains-in-a-burst.md), [sending-cheaply](sending-cheaply.md), [the-busiest-sender](the-busiest-sender.md), [last-orders](last-orders.md), [slow-senders](slow-senders.md), [posts](posts.md), [borrowed-posts](borrowed-posts.md), [ways-out](ways-out.md), [keepers](keepers.md), [placing-posts](placing-posts.md), [twins](twins.md), [signed-legs](signed-legs.md), [posts-with-neighbours](posts-with-neighbours.md), [post-clocks](post-clocks.md), [posts-under-attack](posts-under-attack.md), [posts-under-load](posts-under-load.md), [one-verdict](one-verdict.md), [stragglers](stragglers.md), [asking-the-readers](asking-the-readers.md), [posts-on-real-daemons](posts-on-real-daemons.md) |
 | Overload | [overload](overload.md), [overload-on-one-core](overload-on-one-core.md), [capacity](capacity.md), [starved-tape](starved-tape.md), [bounds](bounds.md), [the-old-workload](the-old-workload.md), [intake](intake.md), [shares-of-a-backlog](shares-of-a-backlog.md), [late-orders](late-orders.md), [cut-off](cut-off.md) |
 | Delivery | [repair](repair.md), [log](log.md), [lost-disks](lost-disks.md), [keys](keys.md), [standing-orders](standing-orders.md), [keeping-word](keeping-word.md), [closings](closings.md), [announcing-holders](announcing-holders.md), [evidence](evidence.md), [checking](checking.md), [promises-check-0.3](promises-check-0.3.md), [keeping-own-orders](keeping-own-orders.md), [mending-the-log](mending-the-log.md), [mirror-of-own-orders](mirror-of-own-orders.md), [mending-from-the-tape](mending-from-the-tape.md), [one-backfill](one-backfill.md), [ageing-by-history](ageing-by-history.md), [reviews-and-appeals](reviews-and-appeals.md) |
 | The tape | [tape-rules](tape-rules.md), [tape-clerk-runtime](tape-clerk-runtime.md), [tape-clerk-disk](tape-clerk-disk.md), [tape-clerk-recovery](tape-clerk-recovery.md), [tape-clerks-that-leave](tape-clerks-that-leave.md), [tape-at-members](tape-at-members.md), [patches](patches.md), [one-hold](one-hold.md), [auctions](auctions.md), [one-answer](one-answer.md), [history-by-the-tape](history-by-the-tape.md), [tape-under-faults](tape-under-faults.md), [tape-record](tape-record.md), [final-check-with-the-tape](final-check-with-the-tape.md), [tape-targets](tape-targets.md), [one-tip](one-tip.md), [quorums-that-share-a-third](quorums-that-share-a-third.md), [seats-that-are-gone](seats-that-are-gone.md), [the-whole-tape-under-faults](the-whole-tape-under-faults.md), [durable-file](durable-file.md), [holding-the-tape](holding-the-tape.md), [one-time](one-time.md), [a-notices-delay](a-notices-delay.md), [short-rows](short-rows.md), [clerks-own-thread](clerks-own-thread.md), [clerks-at-their-floor](clerks-at-their-floor.md), [slow-clerks](slow-clerks.md), [badly-served-batches](badly-served-batches.md), [what-a-clerk-pays](what-a-clerk-pays.md), [stuffed-reports](stuffed-reports.md), [catching-up](catching-up.md), [checking-the-clerks-fixes](checking-the-clerks-fixes.md), [checking-false-members-again](checking-false-members-again.md), [a-members-tape](a-members-tape.md), [serving-blocks](serving-blocks.md), [the-tapes-floor](the-tapes-floor.md), [one-budget-for-the-disk](one-budget-for-the-disk.md), [false-entries](false-entries.md) |

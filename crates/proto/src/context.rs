@@ -13,9 +13,9 @@ use rand_chacha::ChaCha8Rng;
 use crate::admission::cost::Cost;
 use crate::admission::intake::{Intake, Source};
 use crate::admission::ration::Rationer;
+use crate::admission::spare_link::SpareLink;
 use crate::admission::{Admission, Payer};
 use crate::leaps::Leaps;
-use crate::publish::link_use::LinkUse;
 use crate::repair::patience::Patience;
 use crate::session::seal::first_word;
 use crate::status::Counters;
@@ -82,14 +82,14 @@ pub(crate) struct Context {
     most_credit_us: Vec<Option<u32>>,
     /// How many of this node's posts must each get every batch.
     pub serving_posts: u32,
-    /// As of the last booking.
-    pub link_use: LinkUse,
+    /// The repair server's hold on it.
+    pub link: SpareLink,
     pub outbox: VecDeque<(NodeId, Bytes)>,
     secret: [u8; 32],
 }
 
 impl Context {
-    pub fn new(me: NodeId, roster: Arc<Roster>, seed: [u8; 32]) -> Self {
+    pub fn new(me: NodeId, roster: Arc<Roster>, link_mbit_s: u32, seed: [u8; 32]) -> Self {
         let mut rng = ChaCha8Rng::from_seed(seed);
         Self {
             me,
@@ -112,7 +112,7 @@ impl Context {
             peers_revision: 0,
             most_credit_us: Vec::new(),
             serving_posts: 0,
-            link_use: LinkUse::default(),
+            link: SpareLink::new(link_mbit_s),
             outbox: VecDeque::new(),
         }
     }

@@ -4,6 +4,7 @@
 //! A note is its number, the highest number received and a map of the 64 up to that, and then pieces of messages.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
@@ -22,7 +23,7 @@ const WINDOW: usize = 1024;
 pub const NOTES_PER_STEP: usize = 100;
 pub const STEP: Duration = Duration::from_millis(1);
 /// A clerk sends only at the end of a turn, so a long turn gets the notes of up to so many steps.
-const MOST_STEPS: u128 = 50;
+pub const MOST_STEPS: u32 = 50;
 /// One peer gets a note each so often, which is about 5 MB/s, and this much ahead of that.
 const PEER_PACE: Duration = Duration::from_micros(250);
 const PEER_BURST: Duration = Duration::from_millis(50);
@@ -91,11 +92,25 @@ pub struct Links {
     /// Drawn at each start, and moved on for each new peer, so that its numbers are not taken for earlier ones.
     first_number: u32,
     step: (Instant, usize),
+    /// How many more notes the host's link has room for. Messages of one piece need none.
+    room: usize,
+    /// It gets the last turn at that room.
+    last_served: NodeId,
 }
 
 impl Links {
     pub fn new(first_number: u32) -> Self {
-        Self { peers: BTreeMap::new(), first_number, step: (Instant::ZERO, 0) }
+        Self {
+            peers: BTreeMap::new(),
+            first_number,
+            step: (Instant::ZERO, 0),
+            room: usize::MAX,
+            last_served: NodeId(0),
+        }
+    }
+
+    pub fn set_room(&mut self, notes: usize) {
+        self.room = notes;
     }
 
     pub fn set_peers(&mut self, ids: &[NodeId]) {
@@ -189,7 +204,7 @@ impl Links {
     /// Sends what is due, and returns when to call again.
     pub fn flush(&mut self, now: Instant, send: &mut impl FnMut(NodeId, Bytes)) -> Instant {
         if now >= self.step.0 + STEP {
-            let steps = ((now - self.step.0).as_nanos() / STEP.as_nanos()).min(MOST_STEPS);
+            let steps = ((now - self.step.0).as_nanos() / STEP.as_nanos()).min(MOST_STEPS.into());
             self.step = (now, NOTES_PER_STEP * steps as usize);
         }
         for (&id, peer) in &mut self.peers {
@@ -198,10 +213,17 @@ impl Links {
         }
         let mut is_busy = true;
         while self.step.1 > 0 && std::mem::take(&mut is_busy) {
-            for (&id, peer) in &mut self.peers {
-                if let Some(note) = peer.next_note(now) {
+            let last = self.last_served;
+            for ids in [(Bound::Excluded(last), Bound::Unbounded), (Bound::Unbounded, Bound::Included(last))]
+            {
+                for (&id, peer) in self.peers.range_mut(ids) {
+                    let Some(note) = peer.next_note(now, self.room > 0) else { continue };
                     send(id, note);
                     (self.step.1, is_busy) = (self.step.1.saturating_sub(1), true);
+                    if self.room == 1 {
+                        self.last_served = id;
+                    }
+                    self.room = self.room.saturating_sub(1);
                 }
             }
         }
@@ -236,17 +258,17 @@ impl Peer {
             && !(self.lost.is_empty() && self.short.is_empty() && self.long.is_empty())
     }
 
-    fn next_note(&mut self, now: Instant) -> Option<Bytes> {
-        if !self.has_notes() || self.paced > now + PEER_BURST {
+    fn next_note(&mut self, now: Instant, has_room: bool) -> Option<Bytes> {
+        if !self.has_notes() || !has_room && self.short.is_empty() || self.paced > now + PEER_BURST {
             return None;
         }
         self.paced = self.paced.max(now) + PEER_PACE;
         self.next_number = self.next_number.wrapping_add(1);
         let mut note = self.head(self.next_number);
-        match self.lost.pop_front() {
+        match self.lost.pop_front_if(|_| has_room) {
             Some(pieces) => note.put_slice(&pieces),
             None => {
-                for queue in [&mut self.short, &mut self.long] {
+                for queue in [&mut self.short].into_iter().chain(has_room.then_some(&mut self.long)) {
                     self.queued_bytes -= fill(&mut note, queue);
                 }
             }

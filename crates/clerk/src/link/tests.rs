@@ -150,3 +150,18 @@ fn a_new_run_is_acknowledged_though_its_numbers_are_a_little_behind_the_last_one
     pair.run(2000, 0.0);
     assert_eq!(pair.sent - before, 1);
 }
+
+#[test]
+fn peers_take_turns_at_the_links_room_and_short_messages_need_none() {
+    let (mut links, peers, mut sent) = (Links::new(0), [1, 2, 3].map(NodeId), Vec::new());
+    links.set_peers(&peers);
+    peers.iter().for_each(|&id| links.knock(id, message(1 << 20)));
+    for (ms, room) in [(1, 1), (2, 1), (3, 2), (4, 0)] {
+        links.set_room(room);
+        if room == 0 {
+            links.knock(peers[2], message(50));
+        }
+        links.flush(Instant::ZERO + STEP * ms, &mut |to, note| sent.push((to.0, note.len() > 100)));
+    }
+    assert_eq!(sent, [(1, true), (2, true), (3, true), (1, true), (3, false)]);
+}

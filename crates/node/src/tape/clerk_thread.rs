@@ -9,15 +9,15 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use evencast_clerk::{FileDisk, Input, Output, Setup, Standing, Status};
-use evencast_proto::Production;
+use evencast_proto::{Production, Traffic};
 use evencast_sys::host::{WakeFd, clock, lower_priority, seat, wait_readable};
 use evencast_types::{Instant, WallTime};
 
-use super::SharedWithTape;
 use super::clerk_inbox::ClerkInbox;
-use super::clerk_sender::ClerkSender;
+use super::clerk_sender::{ClerkSender, Notes};
 use super::clerk_socket::ClerkSocket;
 use super::machine::Clerk;
+use super::{SharedWithTape, Voice};
 use crate::clocks::Clocks;
 
 /// Beside a busy timed path, the clerk then gets a quarter of a core that they share.
@@ -61,7 +61,8 @@ impl ClerkThread {
         socket: Arc<ClerkSocket>,
         clocks: Clocks,
     ) -> io::Result<Self> {
-        let (sender, inputs, status, is_rung, is_nudged, is_stopping) = Default::default();
+        let (inputs, status, is_rung, is_nudged, is_stopping) = Default::default();
+        let sender = ClerkSender::new(desk.link.share_with(Traffic::Clerk));
         let bell = WakeFd::new()?;
         let shared = Arc::new(Shared {
             desk,
@@ -80,7 +81,7 @@ impl ClerkThread {
         running.threads.push(builder.stack_size(8 << 20).spawn(move || theirs.serve(setup, disk))?);
         let theirs = Arc::clone(&shared);
         running.threads.push(seat::spawn("clerk-relief", move || theirs.relieve())?);
-        running.threads.push(seat::spawn("clerk-sender", move || shared.sender.serve(&shared.socket))?);
+        running.threads.push(seat::spawn("clerk-sender", move || shared.sender.serve(|it| shared.emit(it)))?);
         Ok(running)
     }
 }
@@ -129,6 +130,13 @@ impl Shared {
         let mut inputs = lock(&self.inputs);
         for input in new {
             inputs.add(input);
+        }
+    }
+
+    fn emit(&self, notes: Notes<'_>) {
+        match self.socket.is_spoken() {
+            true => self.socket.send(notes),
+            false => self.desk.send(Voice::Clerk, notes),
         }
     }
 
@@ -196,12 +204,13 @@ impl Shared {
                 clerk.take(Input::ReadUntil(time.min(emptied)), now);
             }
 
+            clerk.set_room(self.sender.room(now.mono));
             due = clerk.poll(now, &mut |output| match output {
-                Output::Note { to, bytes } if self.socket.is_spoken() => notes.push((to, bytes)),
-                Output::Syncs => self.sender.send(&self.socket, notes.drain(..)),
+                Output::Note { to, bytes } => notes.push((to, bytes)),
+                Output::Syncs => self.sender.send(notes.drain(..), |it| self.emit(it)),
                 output => self.desk.carry(output),
             });
-            self.sender.send(&self.socket, notes.drain(..));
+            self.sender.send(notes.drain(..), |it| self.emit(it));
             *lock(&self.status) = clerk.status(now.mono);
             if !has_more {
                 thread::sleep((now.mono + clerk.rest() - clock::mono()).max(LEAST_REST));

@@ -21,6 +21,7 @@ use super::finality_feed::FinalityFeed;
 use super::hearsay::Hearsay;
 use super::lateness::Lateness;
 use super::machine::Machine;
+use super::replica_sender::ReplicaSender;
 use super::{Input, Outlook, SharedWithTape, TapeStatus, Terms, TimeToFinal, Voice, clock_file};
 use crate::clocks::Clocks;
 use crate::saved::SavedFile;
@@ -66,6 +67,7 @@ pub(super) struct Keeper {
     machine: Box<dyn Machine>,
     outlook: Outlook,
     replica: Replica<Production>,
+    sender: ReplicaSender,
     at_hand: AtHand,
     clerking: Clerking,
     finality_feed: FinalityFeed,
@@ -151,6 +153,7 @@ impl Keeper {
             finality_feed: FinalityFeed::new(setup.reader.clone(), core, replica.ledger(), &setup.log_ends),
             time_to_final: TimeToFinal::default(),
             lateness: Lateness::default(),
+            sender: ReplicaSender::new(desk.link.share_with(evencast_proto::Traffic::Answers)),
             at_hand: AtHand::default(),
             clerking: Clerking::new(replica.ledger()),
             knows_time: false,
@@ -304,7 +307,7 @@ impl Keeper {
         if self.replica.trouble().is_none() && self.replica.ledger().blocks() > 0 {
             self.machine.note_tip(self.replica.ledger().tip());
         }
-        self.desk.send(Voice::Replica, self.replica.take_notes());
+        self.desk.send(Voice::Replica, self.sender.pass(self.machine.now().mono, self.replica.take_notes()));
         for lacked in self.replica.take_lacked() {
             if self.desk.lacked.push(lacked).is_ok() {
                 (self.desk.wake_core)();
@@ -350,10 +353,10 @@ impl Keeper {
         let has_untold = self.tell_core();
         let has_more = has_more || has_batches || has_untold;
         let awaits_clerks = self.outlook.has_met_peers && !self.knows_time;
-        let wait = self.replica.next_turn(now, self.outlook.has_met_peers);
+        let wait = self.replica.next_turn(now, self.outlook.has_met_peers).min(self.sender.timeout() - now);
         match (has_more, self.finality_feed.awaits_core()) {
             (true, _) => Duration::ZERO,
-            (false, true) => QUICK_TURN,
+            (false, true) => QUICK_TURN.min(wait),
             _ if self.terms.clerks.contains(&self.setup.me) || awaits_clerks => wait.min(TURN),
             _ => wait,
         }

@@ -16,6 +16,7 @@ mod hearsay;
 mod keeper;
 mod lateness;
 mod machine;
+mod replica_sender;
 mod status;
 #[cfg(test)]
 mod tests;
@@ -35,7 +36,7 @@ use evencast_clerk::{Input as ToClerk, Output};
 use evencast_proto::batch::Batch;
 use evencast_proto::fork::Fork;
 use evencast_proto::notice::Notice;
-use evencast_proto::{Core, Final, Production, Store, TapeNews, TapePace};
+use evencast_proto::{Core, Final, Production, SpareLink, Store, TapeNews, TapePace, Traffic};
 use evencast_replica::{Lacked, Reader};
 use evencast_store::Log;
 use evencast_sys::host::{clock, seat};
@@ -107,6 +108,7 @@ struct Terms {
 /// What the core thread shares with the tape's.
 struct SharedWithTape {
     wake_core: Box<dyn Fn() + Send + Sync>,
+    link: SpareLink,
     inputs: mpsc::Sender<Input>,
     notes_in: AtomicUsize,
     notes_out: Mutex<VecDeque<(Voice, NodeId, Bytes)>>,
@@ -127,13 +129,14 @@ struct SharedWithTape {
 }
 
 impl SharedWithTape {
-    fn new(inputs: mpsc::Sender<Input>, wake_core: Box<dyn Fn() + Send + Sync>) -> Self {
+    fn new(inputs: mpsc::Sender<Input>, link: SpareLink, wake_core: Box<dyn Fn() + Send + Sync>) -> Self {
         let (notes_in, notes_out, has_notes_out, terms, clerk, clerk_feed, status, pace) = Default::default();
         Self {
             read_until: AtomicU64::new(0),
             lacked: ArrayQueue::new(MOST_NOTES),
             forks: ArrayQueue::new(MOST_FORKS),
             wake_core,
+            link,
             inputs,
             notes_in,
             notes_out,
@@ -198,7 +201,11 @@ impl Tape {
     pub fn start(setup: Setup, core: &mut Core<Production, Log>, shared: Arc<Shared>) -> io::Result<Self> {
         let (inputs, inbox) = mpsc::channel();
         let for_desk = Arc::clone(&shared);
-        let desk = Arc::new(SharedWithTape::new(inputs, Box::new(move || for_desk.waker.wake())));
+        let desk = Arc::new(SharedWithTape::new(
+            inputs,
+            core.spare_link(Traffic::Answers),
+            Box::new(move || for_desk.waker.wake()),
+        ));
         core.set_tape_terms(core.roster().clerks().to_vec(), Duration::ZERO);
         core.set_knows_time(false);
         let (reader, for_thread) = (setup.reader.clone(), Arc::clone(&desk));

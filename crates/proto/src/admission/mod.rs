@@ -17,6 +17,7 @@ pub(crate) mod intake;
 pub(crate) mod pace;
 pub(crate) mod ration;
 pub(crate) mod shares;
+pub(crate) mod spare_link;
 pub(crate) mod tape_room;
 
 use std::time::Duration;

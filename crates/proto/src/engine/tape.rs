@@ -201,6 +201,11 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.tape.news.pop_front()
     }
 
+    /// The tape and the clerk pace their notes by it.
+    pub fn spare_link(&self, traffic: crate::Traffic) -> crate::SpareLink {
+        self.context.link.share_with(traffic)
+    }
+
     pub fn send_tape_note(&mut self, to: NodeId, note: &[u8]) {
         self.context.send(to, &Frame::Tape { note });
     }

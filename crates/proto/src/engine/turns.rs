@@ -61,7 +61,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             #[cfg(feature = "testbed")]
             self.conduct.as_ref().map_or(Instant::NEVER, |conduct| conduct.poll_timeout()),
             self.sessions.timeout(),
-            self.server.timeout(),
+            self.server.timeout(&self.context),
             self.anti_entropy.timeout(),
             self.publisher.timeout(),
             self.publisher.past_timeout(),

@@ -85,7 +85,8 @@ impl<S: Suite> Post<S> {
         if self.services.iter().any(|service| service.context.me == owner) {
             return;
         }
-        let context = Context::new(owner, Arc::clone(&self.roster), self.rng.random());
+        let context =
+            Context::new(owner, Arc::clone(&self.roster), self.costs.link_mbit_s, self.rng.random());
         let mut planner = Planner::new(self.costs, self.route, self.rng.random());
         planner.is_post = true;
         self.services.push(Service::new((&self.secret, self.address), context, estimator(), planner));

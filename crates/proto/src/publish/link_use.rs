@@ -9,8 +9,9 @@ const MEMORY: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct LinkUse {
-    at: Instant,
-    share: f64,
+    pub at: Instant,
+    /// As it was then.
+    pub share: f64,
     /// When the link would be free, if each batch had left as soon as it was booked.
     pub free_at: Instant,
 }

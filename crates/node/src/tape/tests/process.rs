@@ -115,7 +115,10 @@ impl Process {
             Replica::open(now.mono, me, reader.clone(), retention_bytes, roster.clone(), rng.random())?
                 .hasty(LEAST_AGE);
         let ((inputs, inbox), (core, finals)) = (mpsc::channel(), mpsc::sync_channel(MOST_FINALS));
-        let (desk, clerk_dir) = (Arc::new(SharedWithTape::new(inputs, Box::new(|| ()))), dir.join("clerk"));
+        let (desk, clerk_dir) = (
+            Arc::new(SharedWithTape::new(inputs, evencast_proto::SpareLink::new(10_000), Box::new(|| ()))),
+            dir.join("clerk"),
+        );
         let clock_error_ns = Arc::default();
         let clocks = Clocks::new(Some(Arc::clone(&clock_error_ns)));
         let setup = Setup {
