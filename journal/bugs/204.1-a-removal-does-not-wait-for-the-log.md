@@ -1,4 +1,4 @@
-# 204.1: A removal does not wait for the log of the node beside it (open, no test in CI)
+# 204.1: A removal does not wait for the log of the node beside it
 
 A model found it by reading the fix of [193.4](193.4-a-founder-with-a-new-disk-passes-for-the-history.md), and showed it on real daemons while it [recorded clients through removals and outages](../records-through-removals.md). It breaks Confirmed, and the manual's word that `submit` refuses a removal "until that node has caught up". It takes no fault.
 
@@ -8,6 +8,6 @@ The tape and the log race for the link. The script showed it in 2 of 3 runs, and
 
 **The cause.** `may_gain_from`, in src/commands/operate/history.rs, reads `tape.behind.unwrap_or(!health.caught_up)`. Before 193.4 the guard read `health.caught_up`, which is about the log. That fix put the tape's state in its place, where it needed both. A log is not filled from old blocks of the tape.
 
-**A proposed fix.** Also refuse while the node is fetching final batches. `health.caught_up` says that, but is false while the tape has stopped too, so the status may need a field of its own. The other members that stay are safe only if they can then fetch all from that node.
+**The fix.** The status has the field `fetching`, which is the part of `caught_up` that does not depend on the tape's moving. The guard needs both that and the tape's state. Other members that stay fetch the rest from that node, which can prove it by the tape's hashes.
 
-[The script](../../tests/open_bugs/removal_finds/removal-does-not-wait-for-the-log.py) takes three minutes.
+[The script](../../tests/record/removal_waits_for_the_log.py) takes three minutes. The race is too narrow for a quick test on daemons, so the guard's reading of the status has a unit test.

@@ -1,4 +1,4 @@
-# 204.2: A partition of 5 s lets the signers remove the only holders of the history (open, no test in CI)
+# 204.2: A partition of 5 s lets the signers remove the only holders of the history
 
 It is what remains of [193.4](193.4-a-founder-with-a-new-disk-passes-for-the-history.md). A model showed it on real daemons while it [recorded clients through removals and outages](../records-through-removals.md). It breaks Confirmed and Taped, whose conditions allow for a partition.
 
@@ -10,6 +10,8 @@ It showed in 3 of 3 runs, after 4.5 to 5.0 s of partition. The control, with no 
 
 **Elsewhere, by reading.** A restart or a pause of the leavers has the same effect.
 
-**A proposed fix.** If the node lacks blocks or batches, or cannot tell, refuse and name the leavers that it cannot reach. Let the signers state that those are gone for good, with an option.
+**The fix.** A node that lacks blocks or orders, or has given blocks up, no longer takes silence for an answer. The command refuses, and names the leavers that the node cannot reach. No node can tell a dead member from one that is cut off, and the signers must be able to remove dead ones, so they say which it is, with `submit --gone`. Only the enactment needs that. A node that lacks nothing still lets dead members be removed with no option.
 
-[The script](../../tests/open_bugs/removal_finds/short-partition-lets-a-removal-through.py) takes two minutes.
+Waiting out the node's own patience would need no option, but would only move the loss to a partition of 90 s.
+
+**The tests** are `a_node_that_lacks_the_history_does_not_take_silent_members_for_gone`, in tests/operate/clerks.rs, and [the script](../../tests/record/removal_through_a_partition.py).

@@ -1,4 +1,4 @@
-# 204.3: A node never catches up, if its peer has more of a removed member's orders but not the last (open, no test in CI)
+# 204.3: A node never catches up, if its peer has more of a removed member's orders but not the last
 
 A model found it on real daemons, while it repeated [204.1](204.1-a-removal-does-not-wait-for-the-log.md). It breaks Recovery, and Agreement, since one node's subscribers get confirmed orders that another's never do.
 
@@ -10,6 +10,8 @@ It showed in 2 of 2 runs of the script, which stops one new member for a few sec
 
 **Elsewhere.** Retention alone did not cause it. Members that were away for longer than the others' logs, while a publisher was removed or revoked, caught up in one run each. After the removal their peers still had that publisher's last batch.
 
-**A proposed fix.** Let a peer say that it has passed over the batch that a walk needs, and count that as lacking.
+**The real cause** was one step earlier. A node that gave up a closed chain's end moved its head there, but not the end that it names to peers. Its answers therefore still ended at its last batch, as if it had yet to come so far, and only a restart put that right. My first test took the last batches out of the peers' logs, and passed without any fix, because those peers had named the end.
 
-[The script](../../tests/open_bugs/removal_finds/node-never-gives-up-a-removed-members-chain.py) takes over three minutes.
+**The fix.** `skip_closed_end` names the end too. The place is final, so no embargo applies.
+
+**The test** is `a_closed_chain_whose_end_a_peer_has_passed_over_ends_in_a_gap`, which failed without the fix. [The script](../../tests/record/removed_members_end.py) takes over three minutes.

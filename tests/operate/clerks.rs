@@ -29,7 +29,7 @@ fn the_founders_are_the_clerks_until_a_roster_names_others_and_a_review_shows_ea
 
     venue.add("f");
     venue.start("a");
-    venue.remove_beside("a", "c");
+    venue.remove_beside("a", "c --gone");
     assert_eq!(clerks(&venue), [1, 4, 5]);
     venue.ok("venue export --editable next.toml");
     assert!(venue.fails("venue propose from next.toml").contains("would change nothing"));
@@ -275,4 +275,19 @@ fn a_founder_with_a_new_disk_does_not_pass_for_one_that_has_the_history() {
     wait_until(|| venue.run("venue submit --config a.toml").status.success());
     ["b", "c"].iter().for_each(|name| venue.stop(name, "KILL"));
     venue.wait_for_tape(&["a"], &["old"]);
+}
+
+/// 204.2.
+#[test]
+fn a_node_that_lacks_the_history_does_not_take_silent_members_for_gone() {
+    let mut venue = Venue::started(&["a", "b", "c"]);
+    venue.ok("venue found");
+    venue.publish("a", "old");
+    ["a", "b", "c"].iter().for_each(|name| venue.stop(name, "KILL"));
+    std::fs::remove_dir_all(venue.path("a")).unwrap();
+    ["b", "c"].iter().for_each(|name| drop(venue.ok(&format!("venue propose remove {name}"))));
+    venue.ok("venue sign --key venue.toml.key --reviewed-at-node");
+    venue.start("a");
+    wait_until(|| venue.fails("venue submit --config a.toml").contains("cannot reach these members: 2, 3"));
+    venue.ok("venue submit --gone --config a.toml");
 }

@@ -174,6 +174,7 @@ impl Reporter {
             degraded_because: core.reasons().map(|reason| reason.to_string()).collect(),
             serves_peers_late: core.serves_peers_late(),
             spread: core.spread(),
+            fetching: Some(core.is_fetching()),
             members_barred: roster
                 .ids()
                 .iter()

@@ -43,6 +43,9 @@ pub struct Status {
     /// How publishers' orders reach this node.
     #[serde(default)]
     pub arrivals: Summary,
+    /// Peers may have orders that its log lacks. Release 0.5.0 does not say.
+    #[serde(default)]
+    pub fetching: Option<bool>,
     pub members: usize,
     /// The members that are barred for signing two versions of a batch.
     #[serde(default)]

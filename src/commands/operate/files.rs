@@ -26,6 +26,8 @@ pub struct VenueArgs {
 pub struct VenueFiles {
     pub venue: PathBuf,
     pub node: Option<NodeConfig>,
+    /// The signers say that the members which they remove, and which that node cannot reach, will never run again.
+    pub are_gone: bool,
 }
 
 impl VenueArgs {
@@ -53,13 +55,13 @@ impl VenueArgs {
                 venue_file.clone()
             }
         };
-        Ok(VenueFiles { venue, node })
+        Ok(VenueFiles { venue, node, are_gone: false })
     }
 }
 
 impl VenueFiles {
     pub fn of(node: NodeConfig) -> Self {
-        Self { venue: node.venue_file.clone(), node: Some(node) }
+        Self { venue: node.venue_file.clone(), node: Some(node), are_gone: false }
     }
 
     /// The node that reads this venue file.

@@ -5,7 +5,7 @@
 //! or enough of the clerks who signed the block. How long a member has been in the venue says nothing of its disk.
 
 use evencast_config::NodeConfig;
-use evencast_node::status::Status;
+use evencast_node::status::TapeStatus;
 use evencast_tape::{quorum_of, third_of};
 use evencast_types::{NodeId, Roster};
 
@@ -15,35 +15,41 @@ use super::setup::{peers_at, status_in};
 /// A node that has run for less may not have met a peer that is up.
 const MEETING_S: u64 = 5;
 
-/// It has none if the members that leave are down, since waiting for them would bring nothing.
 pub fn objection(node: Option<&NodeConfig>, now: &Roster, next: &Roster) -> Option<Objection> {
-    let mut leaving = Vec::from_iter(now.ids().iter().copied().filter(|&id| next.member(id).is_none()));
+    let leaving = Vec::from_iter(now.ids().iter().copied().filter(|&id| next.member(id).is_none()));
     if leaving.is_empty() {
         return None;
     }
     let seen = node.and_then(|node| status_in(node, now).zip(peers_at(node)));
-    if let Some((own, peers)) = seen.as_ref().filter(|it| it.0.uptime_s >= MEETING_S) {
-        leaving.retain(|&id| id == own.node || peers.iter().any(|it| it.id == id && it.info.up));
-    }
     let risk = "whatever the other members have yet to fetch from those that this removes would be lost";
-    match seen.map(|it| it.0).filter(|own| next.member(own.node).is_some()) {
-        _ if leaving.is_empty() => None,
-        Some(own) => may_gain_from(&own, &leaving).then(|| {
-            Objection::Shown(format!(
-                "{risk}; node {} is still catching up, or asking its peers for earlier blocks, so try again later",
-                own.node
-            ))
-        }),
-        None => (!keeps_signers(now, next)).then(|| {
+    let Some((own, peers)) = seen.filter(|it| next.member(it.0.node).is_some()) else {
+        return (!keeps_signers(now, next)).then(|| {
             Objection::Unknown(format!(
                 "{risk}; run this beside the running node of a member that stays, or name its config with --config"
             ))
-        }),
+        });
+    };
+    let is_up = |id: &NodeId| peers.iter().any(|it| it.id == *id && it.info.up);
+    let (up, silent): (Vec<_>, Vec<_>) = leaving.into_iter().partition(is_up);
+    let (me, may_gain) = (own.node, may_gain_from(&own.tape, own.fetching, own.health.caught_up, &up));
+    if may_gain && (!up.is_empty() || own.uptime_s < MEETING_S) {
+        return Some(Objection::Shown(format!(
+            "{risk}; node {me} is still catching up, or asking its peers for earlier blocks, so try again later"
+        )));
     }
+    // Silence does not show that a member is gone, and what a node has given up may be just what that member holds.
+    let silent = Vec::from_iter(silent.iter().map(NodeId::to_string)).join(", ");
+    (!silent.is_empty() && (may_gain || !own.tape.missing.is_empty())).then(|| {
+        Objection::UnlessGone(format!(
+            "{risk}; node {me} may lack some of the history, and cannot reach these members: {silent}. Try again once it \
+             can. If they are gone for good, pass --gone"
+        ))
+    })
 }
 
-fn may_gain_from(Status { tape, health, .. }: &Status, leaving: &[NodeId]) -> bool {
-    tape.behind.unwrap_or(!health.caught_up)
+/// A node of release 0.5.0 says only whether it has `caught_up`.
+fn may_gain_from(tape: &TapeStatus, fetching: Option<bool>, caught_up: bool, leaving: &[NodeId]) -> bool {
+    [tape.behind, fetching].iter().any(|it| it.unwrap_or(!caught_up))
         || tape.awaited > 0
         || tape.yet_to_ask.iter().any(|id| leaving.contains(id))
 }
@@ -55,4 +61,19 @@ fn keeps_signers(now: &Roster, next: &Roster) -> bool {
         let gone = committee.clerks.iter().filter(|it| next.member(it.id).is_none()).count();
         quorum_of(seats) >= gone + third_of(seats).max(2)
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// 204.1.
+    #[test]
+    fn a_node_may_gain_until_it_has_both_the_tape_and_the_log() {
+        let level = TapeStatus { behind: Some(false), ..TapeStatus::default() };
+        assert!(may_gain_from(&level, Some(true), true, &[]));
+        assert!(!may_gain_from(&level, Some(false), false, &[]));
+        assert!(may_gain_from(&TapeStatus { behind: Some(true), ..level.clone() }, Some(false), true, &[]));
+        assert!(may_gain_from(&level, None, false, &[]));
+    }
 }

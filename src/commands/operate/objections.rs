@@ -13,7 +13,9 @@ pub enum Step {
     Review,
     /// The first one that binds a signer. If the roster were then refused, it would keep its number from a revocation.
     Signature,
-    Enactment,
+    Enactment {
+        are_gone: bool,
+    },
 }
 
 pub enum Objection {
@@ -21,6 +23,8 @@ pub enum Objection {
     Shown(String),
     /// It may, and no node here can tell.
     Unknown(String),
+    /// It would, unless the members that the node cannot reach are gone for good.
+    UnlessGone(String),
 }
 
 /// `terms` are as the amendment would make those of `chain`. A doubt stops only the steps that bind.
@@ -37,11 +41,13 @@ pub fn check(
     });
     for objection in objections.into_iter().flatten().flatten() {
         match (objection, step) {
-            (Objection::Shown(cause), _) | (Objection::Unknown(cause), Step::Signature | Step::Enactment) => {
-                bail!(cause)
+            (Objection::Shown(cause), _)
+            | (Objection::Unknown(cause), Step::Signature | Step::Enactment { .. })
+            | (Objection::UnlessGone(cause), Step::Enactment { are_gone: false }) => bail!(cause),
+            (Objection::Unknown(cause) | Objection::UnlessGone(cause), Step::Review) => {
+                eprintln!("note: {cause}")
             }
-            (Objection::Unknown(cause), Step::Review) => eprintln!("note: {cause}"),
-            (Objection::Unknown(_), Step::Draft) => {}
+            (Objection::Unknown(_), Step::Draft) | (Objection::UnlessGone(_), _) => {}
         }
     }
     match step {

@@ -192,7 +192,13 @@ impl VenueFiles {
         let (is_founding, before, mut chain) =
             (earlier.is_draft(), earlier.terms().roster(), earlier.clone());
         chain.enact(amendment)?;
-        objections::check(self.node.as_ref(), Step::Enactment, &earlier, amendment, &terms)?;
+        objections::check(
+            self.node.as_ref(),
+            Step::Enactment { are_gone: self.are_gone },
+            &earlier,
+            amendment,
+            &terms,
+        )?;
         let node = self.reader().filter(|_| !is_founding);
         let changed =
             node.map(|node| check_can_pass_on(node, &before, &chain.terms().roster())).transpose()?;

@@ -140,7 +140,13 @@ impl VenueFiles {
         if !changes.is_empty() {
             let earlier = chain.clone();
             let amendment = enact(&mut chain, changes)?;
-            objections::check(self.node.as_ref(), Step::Enactment, &earlier, &amendment, chain.terms())?;
+            objections::check(
+                self.node.as_ref(),
+                Step::Enactment { are_gone: self.are_gone },
+                &earlier,
+                &amendment,
+                chain.terms(),
+            )?;
             remembered = Some(remember_signing(&file, &chain, &amendment, false).with_context(|| {
                 format!(
                     "{path} may be out of date; `evencast venue export` beside a node writes the newest. If it is not, \

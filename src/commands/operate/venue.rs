@@ -48,6 +48,9 @@ pub struct Args {
     /// Only propose a change, in this file [default: proposal.toml, if others must sign it]
     #[arg(long, value_name = "FILE", global = true)]
     out: Option<PathBuf>,
+    /// Remove members that the node here cannot reach, though only they may hold some of the history
+    #[arg(long, global = true)]
+    gone: bool,
     #[command(subcommand)]
     action: Action,
 }
@@ -125,8 +128,8 @@ impl Args {
         let only_proposes = self.out.is_some() || matches!(self.action, Action::Propose(_));
         let out = self.out.unwrap_or(PROPOSAL.into());
         let files = match self.action {
-            Action::New { .. } => VenueFiles { venue: self.files.new_file()?, node: None },
-            _ => self.files.find()?,
+            Action::New { .. } => VenueFiles { venue: self.files.new_file()?, node: None, are_gone: false },
+            _ => VenueFiles { are_gone: self.gone, ..self.files.find()? },
         };
         let path = &files.venue;
         let changed = |done: String, tells_missing: bool| {

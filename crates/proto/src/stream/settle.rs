@@ -196,7 +196,9 @@ impl<L: Store> Streams<L> {
         let last = self.final_head(publisher);
         if self.closure(publisher).is_some() && self.head(publisher).end < last.end {
             self.note_gap(context, publisher, last.end);
-            self.streams[publisher.index()].head = last;
+            // A peer that walks back from there learns from the name that this node has passed over what it needs.
+            let stream = &mut self.streams[publisher.index()];
+            (stream.head, stream.named) = (last, last.end);
             self.end_chain(publisher, last);
         }
     }

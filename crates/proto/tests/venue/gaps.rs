@@ -248,3 +248,25 @@ fn a_closed_chain_that_every_peer_has_retired_whole_ends_in_a_gap() {
         }
     }
 }
+
+/// 204.3.
+#[test]
+fn a_closed_chain_whose_end_a_peer_has_passed_over_ends_in_a_gap() {
+    let mut net = Net::new(4, 3).with_clerks([1]).started();
+    for node in [3, 2, 0] {
+        net.publish(0, 10, 1000, ms(10));
+        net.run(ms(1500));
+        net.kill(node);
+    }
+    net.set_roster(crate::upgrades::without_node_0(4));
+    net.run(ms(3000));
+    net.core(1).store_mut().retire_whole(id(0));
+    net.wrap_logs([], 0);
+    for node in [2, 3] {
+        net.start(node);
+        net.run(ms(20_000));
+        assert!(net.core(node).health().caught_up, "node {node}");
+        let closing = |node| net.records(node).iter().find_map(|it| it.closes());
+        assert!(closing(1).is_some() && closing(node) == closing(1), "node {node}");
+    }
+}

@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
-"""Bug 204.1: `submit` takes a removal beside a node that has the tape, and is still fetching its log.
+"""removal_waits_for_the_log.py path/to/evencast: a removal waits for the log of the node beside it (204.1).
 
-No fault is played. The signers try again until the removal is accepted, and subscribers then get only some of
+No fault is played. The signers try again until the removal is accepted, and subscribers must then get all
 the confirmed orders. With CONTROL=1 they first wait until the new members have caught up.
 
-Not in CI: it takes three minutes.
+It takes three minutes.
 """
 
 from moving import NEW, ORDERS, await_the_removal, orders_on_the_tape, sign_the_removal, submit

@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
-"""Bug 204.2: a partition of a few seconds makes `submit` remove the only members that hold the history.
+"""removal_through_a_partition.py path/to/evencast: a short partition lets no removal through (204.2).
 
 The signers try again, as the refusal tells them to. Meanwhile the node beside them loses its link to the old
 members, which still run. CONTROL=1 leaves the partition out.
 
-Not in CI: it takes two minutes.
+It takes two minutes.
 """
 
 import time

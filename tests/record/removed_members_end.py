@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
-"""Bug 204.3: a node never catches up, if a peer has more of a removed member's orders but not their end.
+"""removed_members_end.py path/to/evencast: a lost end of a removed member's chain is a gap (204.3).
 
 The old members die for good while the new ones fetch from them, and the signers remove them. One new member
 is down meanwhile, so it has less than the other. Each must then catch up, and tell subscribers of a gap.
 With CONTROL=1 the old members die once the new ones have caught up.
 
-Not in CI: it takes three minutes.
+It takes three minutes.
 """
 
 import time
@@ -15,7 +15,7 @@ from rig import CONTROL, end, is_ready, kill, need, ready, replay, say, standing
 
 sign_the_removal()
 CONTROL and need(ready(*NEW, limit=200), "the new members' logs")
-kill(4), time.sleep(5), kill(*OLD), need(until(submit, 60), "the removal"), start(4)
+kill(4), time.sleep(5), kill(*OLD), need(until(lambda: submit("--gone"), 60), "the removal"), start(4)
 await_the_removal(), ready(*NEW, limit=120)
 replays = {n: replay(n, 1) for n in NEW}
 say(

@@ -32,8 +32,8 @@ def sign_the_removal():
     ec("venue", "sign", "--key", "venue.toml.key", "--reviewed-at-node")
 
 
-def submit():
-    return ec("venue", "submit", "--config", "3.toml", unless="would be lost")
+def submit(*options):
+    return ec("venue", "submit", *options, "--config", "3.toml", unless="would be lost")
 
 
 def await_the_removal():
