@@ -228,7 +228,7 @@ fn the_signers_begin_the_tape_of_a_venue_whose_founders_have_all_left() {
     names.iter().for_each(|name| venue.add(name));
     venue.start("lon");
     wait_until(|| !venue.status("lon").is_null());
-    NAMES[..2].iter().for_each(|name| venue.remove_beside("lon", name));
+    NAMES[..2].iter().for_each(|name| venue.remove_beside("lon", &format!("{name} --gone")));
     venue.start("nyc");
     names.iter().for_each(|name| wait_until(|| venue.status(name)["members"] == names.len()));
     venue.restart_tape("lon");

@@ -24,7 +24,7 @@ fn edits_change_the_founding_until_a_node_has_run_and_are_signed_rosters_after()
 
     let mut venue = has_run(venue);
     venue.add("nyc");
-    venue.remove_beside("ams", "fra");
+    venue.remove_beside("ams", "fra --gone");
     wait_until(|| venue.status("ams")["roster_number"] == 3);
     let roster = read_venue(&venue.path("venue.toml")).unwrap();
     assert_eq!(roster.digest_of(0), Some(first.digest()));
