@@ -17,7 +17,7 @@ The node sends its brief cursor now and then, and the client keeps that and the 
 
 A bookmark is a reader's input to code that used to see only a node's. A cursor can claim 2^60 open copies in 40 bytes, and some of its loops are over copies. So the node bounded those, the bookmark's size and the time to read it, and read it in the pool. That was [not enough](bounded-cursors.md).
 
-The JavaScript subscriber passes the subscribers' cases of `test_every_client.py` and `test_plain_copies.py`. `test_bookmarks.py` kills or stops its node and the writer's in mid-flow, while it resumes from a saved bookmark every 150 orders.
+The JavaScript subscriber passes the subscribers' cases of `test_every_client.py` and `test_plain_copies.py`. `test_every_writer.py` kills or stops its node and the writer's in mid-flow, while it resumes from a saved bookmark again and again.
 
 At 20,000 orders/s from one publisher, a subscriber in Node had all of 40 s with no lost connection, 2 ms after their instants at the median and 13 ms at worst among those sampled. It took 0.4 cores, and its largest bookmark had 1.2 MB. That was one run, in the profile `dev`. Thousands of publishers have not been tried.
 

@@ -36,4 +36,8 @@ The first version moved a busy publisher to the far node, which then confirmed n
 - A publisher that is about to move holds its new orders, so they may end as not sent where they were refused at once.
 - A client does not move back to its first endpoint when that recovers. It did not before, either.
 
-`clients/python/tests/test_endpoints.py` runs each case through Python, and through the commands for Rust.
+`clients/python/tests/test_endpoints.py` runs each case through every library and the commands.
+
+## In JavaScript
+
+That library began with a rotated list in each of its three classes, and so brought the same bugs back (184.9, 187.4). `nodes.js` now has the rule for all three. There a link follows its node's health and clock by itself, so a greeting can be kept open, and a writer keeps one as [its spare](bugs/210.5-a-browser-delays-the-failover.md). It leaves its node only once it has a spare that takes orders. It also asks every node for its firm as it opens, where it used to learn of a stranger at the failover.

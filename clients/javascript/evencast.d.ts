@@ -41,7 +41,7 @@ export interface Block {
 export interface Options {
   /** The node's credential, or a token with the scope `read`, or `publish` for a writer. */
   token?: string;
-  /** A node that says nothing for so long is left. The default is 3000. */
+  /** A node that says nothing for so long is left. The default is 3000. It doubles for a link that is too slow for one message. */
   silenceLimitMs?: number;
   /** For a runtime that has no such global. */
   WebSocket?: typeof WebSocket;
@@ -63,7 +63,7 @@ export class Rejected extends Error {}
 
 /** The next block is past the node's retention. */
 export class TooOld extends Rejected {
-  /** Where the node's tape begins. */
+  /** The earliest block that any of the nodes has. */
   readonly first: number;
 }
 

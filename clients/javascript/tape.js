@@ -1,6 +1,9 @@
 /** @import * as Api from "./evencast.js" */
-/** @import { Message } from "./link.js" */
-import { Link, Rejected, RETRY_MS, checked, exact, order, pause, select } from "./link.js";
+/** @import { Message } from "./fields.js" */
+/** @import { Link } from "./link.js" */
+import { exact, order, select } from "./fields.js";
+import { Rejected, Useless } from "./link.js";
+import { Nodes } from "./nodes.js";
 
 // Even an idle tape has a block for each heartbeat, so after so many the next node is tried.
 const MOST_IDLE_BEATS = 3;
@@ -15,38 +18,31 @@ export class TooOld extends Rejected {
 
 /** @implements {Api.Tape} */
 export class Tape {
-  /** @type {string[]} */
-  #urls = [];
-  /** @type {Api.TapeOptions} */
-  #options = {};
+  #nodes;
+  #prefixes;
+  #sinceNs;
+  #next;
+  #parent;
   /** @type {Link | null} */
   #link = null;
-  #at = 0;
-  /** @type {number | undefined} */
-  #next;
-  /** @type {string | undefined} */
-  #parent;
   #isClosed = false;
   #isReading = false;
-  // The nodes that have given a final answer since the last block.
-  #rejections = new Set();
+
+  /** @param {string | string[]} urls @param {Api.TapeOptions} options */
+  constructor(urls, { start, parent, since_ns, prefixes, ...options }) {
+    check({ start, since_ns });
+    this.#nodes = new Nodes(urls, options, { takesArchives: true });
+    this.#next = start;
+    this.#parent = parent;
+    this.#sinceNs = since_ns;
+    this.#prefixes = prefixes;
+  }
 
   /** @param {string | string[]} urls @param {Api.TapeOptions} options */
   static async connect(urls, options = {}) {
-    const tape = new Tape();
-    tape.#urls = checked(urls);
-    tape.#options = { ...options };
-    check(tape.#options);
-    [tape.#next, tape.#parent] = [options.start, options.parent];
-    for (; ; tape.#at++) {
-      try {
-        await tape.#open();
-        return tape;
-      } catch (error) {
-        tape.#link?.close();
-        if (error instanceof TypeError || tape.#at + 1 === tape.#urls.length) throw error;
-      }
-    }
+    const tape = new Tape(urls, options);
+    await tape.#nodes.connect((link) => tape.#begin(link));
+    return tape;
   }
 
   get cursor() {
@@ -55,7 +51,7 @@ export class Tape {
 
   close() {
     this.#isClosed = true;
-    this.#link?.close();
+    this.#nodes.close();
   }
 
   async *[Symbol.asyncIterator]() {
@@ -63,12 +59,13 @@ export class Tape {
     this.#isReading = true;
     try {
       while (!this.#isClosed) {
-        const block = await this.#read().catch((error) => this.#leave(error));
+        const link = this.#link ?? (await this.#nodes.find().catch((error) => (this.#isClosed ? null : Promise.reject(error))));
+        const block = link && (await this.#read(link).catch((error) => this.#leave(error)));
         if (block && !this.#isClosed) {
           [this.#next, this.#parent] = [block.number + 1, block.hash];
           // The time was kept until now, since a node that lacks this block cannot say which it is.
-          this.#options.since_ns = undefined;
-          this.#rejections.clear();
+          this.#sinceNs = undefined;
+          this.#nodes.handleService();
           yield block;
         }
       }
@@ -77,17 +74,17 @@ export class Tape {
     }
   }
 
-  async #open() {
-    const { since_ns, prefixes } = this.#options;
-    const from = since_ns === undefined ? this.#next : undefined;
-    const requests = [...select(prefixes, since_ns), JSON.stringify({ type: "tape", from })];
-    const link = (this.#link = new Link(this.#urls[this.#at], requests, this.#options));
+  /** @param {Link} link */
+  async #begin(link) {
+    const from = this.#sinceNs === undefined ? this.#next : undefined;
+    [...select(this.#prefixes, this.#sinceNs), JSON.stringify({ type: "tape", from })].forEach((it) => link.send(it));
     this.#next = Number((await this.#awaitMessage(link, "taping")).next);
-    return link;
+    this.#link = link;
   }
 
-  async #read() {
-    const link = this.#link ?? (await this.#open());
+  /** @param {Link} link */
+  async #read(link) {
+    if (link !== this.#link) await this.#begin(link);
     const parts = [];
     do {
       const part = await this.#awaitMessage(link, "block");
@@ -101,7 +98,7 @@ export class Tape {
 
   /** @param {Link} link @param {string} type */
   async #awaitMessage(link, type) {
-    for (let beats = 0; beats <= MOST_IDLE_BEATS || this.#urls.length === 1; ) {
+    for (let beats = 0; beats <= MOST_IDLE_BEATS || !this.#nodes.hasOthers; ) {
       const message = await link.receive();
       switch (message.type) {
         case type:
@@ -115,20 +112,16 @@ export class Tape {
           throw new Rejected(`the node cannot read block ${message.number}`);
       }
     }
-    throw new Error("the node gets no blocks");
+    throw new Useless("the node gets no blocks");
   }
 
   /**
    * Throws once every node has rejected this reader.
    * @param {unknown} error
    */
-  async #leave(error) {
-    this.#link?.close();
+  #leave(error) {
     this.#link = null;
-    if (error instanceof Rejected) this.#rejections.add(this.#at);
-    if (this.#rejections.size === this.#urls.length && error instanceof Rejected) throw error;
-    this.#at = (this.#at + 1) % this.#urls.length;
-    if (this.#at === 0 && !this.#isClosed) await pause(RETRY_MS);
+    if (!this.#isClosed) this.#nodes.leave(error);
   }
 }
 

@@ -1,8 +1,14 @@
 // The tape decides each order's outcome. crates/client/README.md has the rules that this follows.
 
 /** @import * as Api from "./evencast.js" */
-/** @import { Message } from "./link.js" */
-import { Link, Rejected, checked, encoder, hex, pause } from "./link.js";
+/** @import { Deadlines } from "./clocks.js" */
+/** @import { Message } from "./fields.js" */
+/** @import { Link } from "./link.js" */
+import { encoder, hex } from "./fields.js";
+import { Rejected, UNFIT, Useless, showsUnfit } from "./link.js";
+import { ANSWER_TIME_MS, Nodes } from "./nodes.js";
+import { Queue } from "./queue.js";
+import { every, now } from "./runtime.js";
 
 const MOST_ORDER_BYTES = 4096;
 const MOST_OPEN_TURNS = 4096;
@@ -12,7 +18,7 @@ const OPENING_EXPIRY_MS = 10_000;
 const FIRST_PATIENCE_MS = 2000;
 const REST_MS = 100;
 const [LEAST_MARGIN_MS, MOST_MARGIN_MS] = [20, 2000];
-const UNFIT = ["catching_up", "surveying", "cut_off", "disk", "barred", "read_only"];
+const OTHER_FIRM = "the writer's nodes are not one firm's; `evencast venue firm` makes them so";
 const FENCED = "the writer has been fenced, since its name was opened again";
 const TOO_MANY = "the firm has as many writers open as it may";
 const LAPSED = "the writer's lease has lapsed";
@@ -34,12 +40,8 @@ const LAPSED = "the writer's lease has lapsed";
 
 /** What holds for one connection. */
 class Session {
-  node = -1;
   isReading = false;
   isOfFirm = false;
-  // The last heartbeat. One comes before any answer.
-  heard = { at: 0, ns: 0n };
-  skew = 0n;
   // The last turn that it has been sent.
   sent = 0;
   /** @type {Map<string, number[]>} The turns that it has yet to accept or refuse, by id. All renewals have one id. */
@@ -55,6 +57,7 @@ class Session {
   /** @param {Link} socket @param {number} leaveAt */
   constructor(socket, leaveAt) {
     this.socket = socket;
+    this.clock = /** @type {Deadlines} */ (socket.clock);
     this.leaveAt = leaveAt;
   }
 
@@ -84,29 +87,31 @@ export class Writer {
   #number;
   /** @type {string | null} */
   ended = null;
-  /** @type {string[]} */
-  #urls = [];
-  /** @type {Api.WriterOptions} */
-  #options = {};
+  #nodes;
   #tag = { name: "", lease_ms: 0, standby: false };
   #mark = random(3);
-  #opening = { id: this.#newId(), by: Infinity, mayFence: false, hasReached: false, resolve: ignore, reject: ignore };
+  #opening = { id: this.#newId(), by: Infinity, mayFence: false, resolve: ignore, reject: ignore };
   /** @type {number | undefined} */
   #next;
   /** @type {string | undefined} */
   #parent;
-  /** @type {Order[]} */
-  #unsent = [];
+  /** @type {Queue<Order>} */
+  #unsent = new Queue();
+  #sweepAt = 0;
   // The turns after the last that the tape has shown.
   /** @type {Order[]} */
   #turns = [];
   #settled = 0;
   #beatAt = -Infinity;
   #fruitlessMoves = 0;
-  /** @type {ReturnType<typeof setInterval> | undefined} */
-  #timer;
+  #stopTicking = () => {};
   /** @type {Session | null} */
   #link = null;
+
+  /** @param {Nodes} nodes */
+  constructor(nodes) {
+    this.#nodes = nodes;
+  }
 
   /** @param {string} name @param {string | string[]} urls @param {Api.WriterOptions} options */
   static async open(name, urls, options = {}) {
@@ -115,13 +120,12 @@ export class Writer {
       throw new TypeError("a writer's name is 1 to 24 of the characters A-Z, a-z, 0-9, '.', '-' and '_'");
     }
     if (!(Number.isInteger(leaseMs) && leaseMs >= 100 && leaseMs <= 60_000)) throw new RangeError("leaseMs is from 100 to 60000");
-    const writer = new Writer();
-    [writer.#urls, writer.#options] = [checked(urls), options];
+    const writer = new Writer(new Nodes(urls, options));
     writer.#tag = { name, lease_ms: leaseMs, standby: Boolean(standby) };
     writer.#opening.by = after("timeoutMs", timeoutMs);
     const opened = new Promise((resolve, reject) => Object.assign(writer.#opening, { resolve, reject }));
-    writer.#timer = setInterval(() => writer.#tick(), writer.#beatMs / 10);
-    writer.#run();
+    writer.#stopTicking = every(writer.#beatMs / 10, () => writer.#tick());
+    writer.#run([urls].flat(), options);
     await opened;
     return writer;
   }
@@ -160,45 +164,39 @@ export class Writer {
     return `${random(8)}${this.#mark}13ec1d7412`;
   }
 
-  async #run() {
-    const rejected = new Set();
-    for (let at = 0; !this.ended; at = (at + 1) % this.#urls.length) {
-      const leaveAt = now() + FIRST_PATIENCE_MS * 2 ** Math.min(this.#fruitlessMoves++, 3);
-      try {
-        const socket = new Link(this.#urls[at], ['{"type":"steady"}'], this.#options);
-        const link = (this.#link = new Session(socket, leaveAt));
-        for (;;) {
-          const message = await socket.receive();
-          if (this.ended) return;
-          this.#handle(link, message);
-          this.#send();
-        }
-      } catch (thrown) {
-        const error = /** @type {Error} */ (thrown);
-        const isLast = at + 1 === this.#urls.length;
-        if (error instanceof Rejected) rejected.add(at);
-        else rejected.delete(at);
-        const hasReachedNone = isLast && !this.#opening.hasReached;
-        if (rejected.size === this.#urls.length || hasReachedNone || error instanceof TypeError) {
-          this.#opening.reject(this.#opening.mayFence ? new OutcomeUnknown(error.message) : error);
-          this.#giveUp(error.message);
-        }
-        this.#link?.socket.close();
-        this.#link = null;
-        if (isLast && !this.ended) await pause(REST_MS);
+  /** @param {string[]} urls @param {Api.Options} options */
+  async #run(urls, options) {
+    try {
+      if (urls.length > 1 && (await firmsAt(urls, this.#tag.name, options)).size > 1) throw new Rejected(OTHER_FIRM);
+      for (let socket = await this.#nodes.connect(); ; socket = await this.#nodes.find()) {
+        await this.#serve(socket).catch((error) => this.#nodes.leave(error));
       }
+    } catch (thrown) {
+      const error = /** @type {Error} */ (thrown);
+      this.#opening.reject(this.#opening.mayFence ? new OutcomeUnknown(error.message) : error);
+      this.#giveUp(error.message);
+    }
+  }
+
+  /** @param {Link} socket */
+  async #serve(socket) {
+    const link = (this.#link = new Session(socket, now() + FIRST_PATIENCE_MS * 2 ** Math.min(this.#fruitlessMoves++, 3)));
+    try {
+      for (let message = socket.health; !this.ended; message = await socket.receive()) {
+        this.#handle(link, message);
+        this.#send();
+      }
+    } finally {
+      this.#link = null;
     }
   }
 
   /** @param {Session} link @param {Message} message */
   #handle(link, message) {
     switch (message.type) {
-      case "welcome":
-        [link.node, this.#opening.hasReached] = [message.node, true];
-        break;
       case "health": {
-        const isFit = !message.cut_off && !UNFIT.includes(message.refusal);
-        if (!isFit) link.leaveAt = 0;
+        const isFit = link.socket.fitness > UNFIT;
+        link.leaveAt = isFit ? link.leaveAt || now() + FIRST_PATIENCE_MS : 0;
         // A node that is catching up would have a new writer begin at an old block.
         if (!link.isReading && (isFit || this.#next !== undefined)) {
           const place = this.#next === undefined ? {} : { firm: this.#firm, from: this.#next };
@@ -208,15 +206,15 @@ export class Writer {
         break;
       }
       case "heartbeat":
-        link.heard = { at: now(), ns: BigInt(message.time_ns) };
+        if (link.clock.ask()) link.socket.send('{"type":"ask_time"}');
         break;
-      case "skew":
-        link.skew = BigInt(message.skew_ns);
+      case "time":
+        link.clock.handleTime(link.socket.cameAt, BigInt(message.time_ns));
         break;
       case "firm":
         this.#tag.lease_ms = Math.max(this.#tag.lease_ms, 3 * message.auction_ms);
         link.isOfFirm = (this.#firm ??= message.firm) === message.firm;
-        if (!link.isOfFirm) throw new Rejected("the writer's nodes are not one firm's; `evencast venue firm` makes them so");
+        if (!link.isOfFirm) throw new Rejected(OTHER_FIRM);
         break;
       case "taping":
         this.#next = message.next;
@@ -251,7 +249,7 @@ export class Writer {
     } else {
       link.restUntil = now() + REST_MS;
     }
-    if (UNFIT.includes(reason)) link.leaveAt = 0;
+    if (showsUnfit(reason)) link.leaveAt = 0;
   }
 
   /** @param {Session} link @param {Message} block */
@@ -271,7 +269,8 @@ export class Writer {
       } else if (isOwn && turn === this.#settled + 1 && (order.void ?? "expired") === "expired") {
         this.#settle(order, block.number);
       }
-      if (isOwn && order.publisher === link.node && link.follows) {
+      if (isOwn && order.publisher === link.socket.welcome.node && link.follows) {
+        this.#nodes.handleService();
         [link.leaveAt, this.#fruitlessMoves] = [now() + 3 * this.#beatMs, 0];
       }
     }
@@ -289,6 +288,7 @@ export class Writer {
   }
 
   #tick() {
+    if (this.ended) return;
     if (this.#number === undefined && now() >= this.#opening.by) {
       const cause = `the tape did not give this writer the name ${this.#tag.name} in time`;
       this.#opening.reject(this.#opening.mayFence ? new OutcomeUnknown(`${cause}, but may yet`) : new NotSent(cause));
@@ -299,8 +299,15 @@ export class Writer {
       turn.reject(new OutcomeUnknown(`the tape has not shown order ${turn.id} in time`));
       turn.hasTimedOut = true;
     }
-    this.#unsent = this.#unsent.filter(isWorthATurn);
-    if (this.#urls.length > 1 && this.#link && now() >= this.#link.leaveAt) this.#link.socket.close();
+    const began = now();
+    if (began >= this.#sweepAt) {
+      this.#unsent.keep(isWorthATurn);
+      // A long backlog gets a tenth of the time at most.
+      this.#sweepAt = now() + 9 * (now() - began);
+    }
+    if (!this.#link) return this.#nodes.wake();
+    // A browser may hold a new connection back for longer than the lease.
+    if (this.#nodes.keepSpare() && now() >= this.#link.leaveAt) this.#link.socket.close(new Useless("the tape shows none of its orders"));
     this.#send();
   }
 
@@ -314,9 +321,9 @@ export class Writer {
       const tag = { name: this.#tag.name, number: this.#number, turn: link.sent + 1 };
       if (isFresh(turn) && link.tooLate < turn.deadline) {
         // An earlier attempt may have gone by a node whose clock was slower.
-        const expires = atNode(link, turn.expiry, link.skew);
+        const expires = link.clock.atNode(turn.expiry, link.socket.skewNs);
         if (expires && !(turn.expires && turn.expires < expires)) turn.expires = expires;
-        publish(link, turn.id, turn.base64, tag, { deadline_ns: atNode(link, turn.deadline), expires_ns: turn.expires });
+        publish(link, turn.id, turn.base64, tag, { deadline_ns: link.clock.atNode(turn.deadline), expires_ns: turn.expires });
       } else {
         publish(link, standIn(turn.id), "", tag, {});
       }
@@ -342,7 +349,7 @@ export class Writer {
     const [opening, { standby }] = [this.#opening, this.#tag];
     if (!(standby || opening.by === Infinity || this.#parent) || (link.follows && now() < this.#beatAt)) return;
     [opening.mayFence, this.#beatAt] = [!standby, now() + this.#beatMs];
-    const expires_ns = atNode(link, Math.min(now() + OPENING_EXPIRY_MS, opening.by), link.skew);
+    const expires_ns = link.clock.atNode(Math.min(now() + OPENING_EXPIRY_MS, opening.by), link.socket.skewNs);
     publish(link, opening.id, "", { ...this.#tag, since: this.#next }, { expires_ns });
   }
 
@@ -352,7 +359,7 @@ export class Writer {
    */
   #giveUp(cause) {
     this.#turns.forEach((it) => it.reject(new OutcomeUnknown(cause)));
-    this.#unsent.forEach((it) => it.reject(new NotSent(cause)));
+    this.#unsent.drain().forEach((it) => it.reject(new NotSent(cause)));
     this.#end(cause);
   }
 
@@ -361,9 +368,9 @@ export class Writer {
     this.ended ??= cause;
     // Only the tape can say that an opening which has been sent does not count.
     this.#opening.reject(new (this.#opening.mayFence && cause !== TOO_MANY ? OutcomeUnknown : Rejected)(cause));
-    [...this.#turns.splice(0), ...this.#unsent.splice(0)].forEach((it) => it.reject(new Fenced(cause)));
-    clearInterval(this.#timer);
-    this.#link?.socket.close();
+    [...this.#turns.splice(0), ...this.#unsent.drain()].forEach((it) => it.reject(new Fenced(cause)));
+    this.#stopTicking();
+    this.#nodes.close();
   }
 }
 
@@ -377,17 +384,27 @@ function publish(link, id, base64, writer, times) {
 }
 
 /**
- * It errs early, since a heartbeat is read only after it was written.
- * @param {Session} link @param {number} moment
+ * Asks every node, so that a stranger among them shows now, and not when it is needed.
+ * @param {string[]} urls @param {string} name @param {Api.Options} options
  */
-function atNode({ heard }, moment, skew = 0n) {
-  const aheadNs = Math.floor((moment - heard.at) * 999_000);
-  return Number.isSafeInteger(aheadNs) ? heard.ns + BigInt(aheadNs) + skew : undefined;
+async function firmsAt(urls, name, options) {
+  const [each, firms] = [urls.map((it) => new Nodes(it, options)), new Set()];
+  const timer = setTimeout(() => each.forEach((it) => it.close()), ANSWER_TIME_MS);
+  /** @param {Nodes} node */
+  const ask = async (node) => {
+    const link = await node.find();
+    link.send(JSON.stringify({ type: "writer", name }));
+    let message;
+    while ((message = await link.receive()).type !== "firm");
+    firms.add(message.firm);
+  };
+  await Promise.allSettled(each.map((it) => ask(it).finally(() => it.close())));
+  clearTimeout(timer);
+  return firms;
 }
 
 /** @type {(value: unknown) => void} */
 const ignore = () => {};
-const now = () => performance.now();
 /** @param {number} count */
 const random = (count) => hex(crypto.getRandomValues(new Uint8Array(count)));
 

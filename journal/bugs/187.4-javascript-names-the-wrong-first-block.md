@@ -1,6 +1,6 @@
-# 187.4: JavaScript's `TooOld` names the last endpoint's first block (open, no test in CI)
+# 187.4: JavaScript's `TooOld` names the last endpoint's first block
 
-A model found it on real daemons of 8faa7a69. `tests/open_bugs/record_finds/javascript-names-the-wrong-first-block.py` shows it.
+A model found it on real daemons of 8faa7a69.
 
 The promise: The reader "throws `TooOld` with `first`", and loses nothing among several nodes.
 
@@ -8,4 +8,6 @@ Neither of two endpoints has the block that a reader asks for, and the first has
 
 `Tape.#leave` in clients/javascript/tape.js throws whichever rejection came last. `Subscriber.#leave`, both `connect`s and `Writer.#run` do the same, so by the code the last endpoint's error hides a more telling one there too.
 
-They should keep each endpoint's last word, and choose among them as Python's `most_telling` does.
+**Fix.** All three classes now choose their node through one class, `Nodes`, which has [the other libraries' rules](../choosing-an-endpoint.md#in-javascript). It keeps each node's last word, and throws the most telling.
+
+**Tests.** `test_it_gives_up_once_every_endpoint_has_given_a_final_answer` now runs through every client, in both orders of the endpoints. `test_readers_are_told_truly_what_a_node_has_retired` does it on tapes that have wrapped, and is too slow for CI.

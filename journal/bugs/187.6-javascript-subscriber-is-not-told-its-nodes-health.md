@@ -1,6 +1,6 @@
-# 187.6: A JavaScript subscriber is not told the health of a node that it connects to (open, no test in CI)
+# 187.6: A JavaScript subscriber is not told the health of a node that it connects to
 
-A model found it on real daemons of 8faa7a69. `tests/open_bugs/record_finds/javascript-subscriber-is-not-told-its-nodes-health.py` shows it.
+A model found it on real daemons of 8faa7a69.
 
 The promise: "A running node that can reach no peer tells its traders within 1 s".
 
@@ -8,4 +8,6 @@ A subscriber that connects to a node which is cut off is told nothing of that, s
 
 A node sends its health once as it greets, and then only when that changes. `Subscriber.#open` in clients/javascript/subscriber.js reads up to the bookmark, and drops the events that `#take` returns on the way. The class has no other way to give the health.
 
-`#open` should queue those events, and the loop should give them first, as Rust's and Python's do.
+**Fix.** A subscriber's first event on each connection is that node's health. Rust, Python and the command already told it.
+
+**Test.** `test_a_reader_knows_that_its_node_is_cut_off_and_leaves_it_for_one_that_is_not`.

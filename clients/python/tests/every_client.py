@@ -1,17 +1,32 @@
-"""The five ways to trade, behind one face. Each tells of outcomes and events in the WebSocket's form."""
+"""Every way to trade, behind one face. Each tells of outcomes and events in the WebSocket's form.
 
-import dataclasses
+A library's program `one_step` takes one of these steps, and the commands are given the same in their words:
+
+- `publish` sends one order under a given id. `write` sends each line of its input, as the `writer` if one is
+  named, and tells the outcomes in turn. With `fail_fast` the command waits out no refusal either.
+- `subscribe` tells events until its input ends, or `until_live`. With a `cursor` it resumes from that file,
+  and saves it at the end. With `resume_every` it starts afresh from its saved place after so many events.
+  With a writer `beside` it, it blocks for 50 ms after each 50 events, and writes an order at `live`. With
+  `only_orders` it calls `orders()`.
+- `tape` tells blocks until its input ends.
+"""
+
 import json
 import os
 import re
 import ssl
-import subprocess
+import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
-from itertools import takewhile
+from datetime import UTC, datetime
+from pathlib import Path
 
+from browser import InPage
+from programs import Program
+from secure import wait_until
 from test_other_interfaces import hear
-from venue import PATIENCE_S, ROOT
+from venue import PATIENCE_S
 from websockets.exceptions import InvalidStatus
 from websockets.sync.client import connect
 
@@ -19,7 +34,8 @@ import evencast
 
 # The Rust library's example `one_step`, which CI always names.
 RUST_CLIENT = os.environ.get("EVENCAST_RUST_CLIENT")
-NODE = ["node", "--no-warnings", "--experimental-websocket", "--input-type=module", "-e"]
+NODE = ["node", "--no-warnings", "--experimental-websocket"]
+HERE = Path(__file__).parent
 
 
 class TurnedAway(Exception):
@@ -29,8 +45,10 @@ class TurnedAway(Exception):
 class Client:
     """A program that follows docs/trading.md as release 0.4.0 had it, so it knows nothing of `superseded`."""
 
-    def __init__(self, venue):
-        self.venue, self.cursor = venue, venue.directory / f"{type(self).__name__}.cursor"
+    def __init__(self, venue, prefixes=(), start="beginning"):
+        self.venue, self.prefixes, self.first = venue, list(prefixes), start
+        self.name = type(self).__name__ + "-filtered" * bool(prefixes) + "-from-now" * (start == "now")
+        self.cursor = venue.directory / f"{self.name}.cursor"
         self.used, self.undone = {}, set()
         self.token_file, self.ca_file = None, venue.directory / "api.crt"
 
@@ -41,6 +59,56 @@ class Client:
     def api(self, node):
         """`node` is a node's number, or a list of endpoints."""
         return self.venue.unix(node) if isinstance(node, int) else ",".join(node)
+
+    def start(self, node, **step):
+        """It is ended with the venue."""
+        self.venue.stack.callback((program := self.launch(node, step)).kill)
+        program.name, program.prefixes = self.name, tuple(self.prefixes)
+        return program
+
+    def access(self):
+        return [it for it in (self.token_file, self.ca_file) if self.token_file and it and it.exists()]
+
+    def writer(self, node, name=None, lease_s=60, standby=False, timeout_s=60, expires_in_s=None):
+        writer = {"name": name or self.name, "lease_s": lease_s, "standby": standby}
+        return self.start(
+            node, write={"writer": writer, "timeout_s": timeout_s, "expires_in_s": expires_in_s}
+        )
+
+    def publisher(self, node, timeout_s=30, **words):
+        return self.start(node, write={"writer": None, "timeout_s": timeout_s, "expires_in_s": None} | words)
+
+    def subscriber(self, node, **terms):
+        return self.start(node, subscribe={"start": self.first, "prefixes": self.prefixes} | terms)
+
+    def tape(self, node, start=None, since_ns=None):
+        return self.start(node, tape={"start": start, "since_ns": since_ns, "prefixes": self.prefixes})
+
+    def send(self, node, **order):
+        return told_in_all(self.start(node, publish=order))[0]
+
+    def resume(self, node, **terms):
+        return self.subscriber(node, cursor=str(self.cursor), **terms)
+
+    def told_by(self, program):
+        return told_in_all(program)
+
+    def events(self, node):
+        return self.told_by(self.resume(node, until_live=True))
+
+    def follow(self, node):
+        """Resumes at that node. Gives a function that stops it once it has been shown a text."""
+        self.await_word(program := self.resume(node), type="live")
+
+        def stop_after(text):
+            self.await_word(program, type="order", text=text), program.finish()
+            for event in self.told_by(program):
+                self.handle(event)
+
+        return stop_after
+
+    def await_word(self, program, type, **fields):
+        program.next(type, **fields)
 
     def publish(self, node, text, id, retry=False, first_node=None, timeout_s=60, expires_in_s=None):
         """A retry names `first_node` as the node that its first attempt went to."""
@@ -68,95 +136,102 @@ class Client:
             self.undone |= {self.used.pop(it) for it in list(self.used) if low <= it < high}
 
 
-def lines_of(*command):
-    done = subprocess.run(list(map(str, command)), capture_output=True, text=True, timeout=2 * PATIENCE_S)
-    print(done.stderr, end="")
-    if done.returncode and "diverged:" in done.stderr:
-        raise evencast.Diverged(int(re.findall(r"orders of node (\d+)", done.stderr)[-1]))
-    if done.returncode and not done.stdout:
-        assert re.search("Forbidden|Unauthorized|lacks a scope|credential is missing or wrong", done.stderr)
+def told_in_all(program):
+    print(complaint := program.complaint(2 * PATIENCE_S), end="")
+    if program.process.returncode and "diverged:" in complaint:
+        raise evencast.Diverged(int(re.findall(r"of node (\d+)", complaint)[-1]))
+    if program.process.returncode and not program.told:
+        assert re.search("(?i)forbidden|unauthorized|lacks a scope|credential is missing or wrong", complaint)
         raise TurnedAway
-    return [json.loads(line) | {"exit": done.returncode} for line in done.stdout.splitlines()]
+    return [it | {"exit": program.process.returncode} for it in program.told]
 
 
 class Rust(Client):
-    def step(self, node, **step):
-        access = [self.token_file, self.ca_file] if self.token_file else []
-        return lines_of(RUST_CLIENT, self.api(node), json.dumps(step), *access)
-
-    def send(self, node, **order):
-        return self.step(node, publish=order)[0]
-
-    def events(self, node):
-        return self.step(node, read=str(self.cursor))
-
-
-class Commands(Client):
-    def run(self, node, *words):
-        access = ["--credential-file", self.token_file, "--ca-file", self.ca_file] if self.token_file else []
-        return lines_of(self.venue.binary, *words, "--json", "--api", self.api(node), *access)
-
-    def send(self, node, text, id, retry, first_node, timeout_s, expires_in_s):
-        words = ["--retry" if retry else "--id", f"{id:x}", "--timeout", timeout_s]
-        words += [] if first_node is None else ["--node", first_node]
-        [told] = self.run(
-            node, "publish", text, *words, *(["--expires-in", expires_in_s] if expires_in_s else [])
-        )
-        assert told["exit"] == {"confirmed": 0, "unknown": 3}.get(told["type"], 1)
-        return told
-
-    def events(self, node):
-        output = self.cursor.with_suffix(".jsonl")
-        self.run(
-            node, "subscribe", "--from=beginning", "--until-live", "--cursor", self.cursor, "--output", output
-        )
-        events = [json.loads(it) for it in output.read_text().splitlines()]
-        output.unlink()
-        return events
+    def launch(self, node, step):
+        return Program([RUST_CLIENT, self.api(node), json.dumps(step), *self.access()])
 
 
 class Python(Client):
     is_brief = True
 
-    @contextmanager
-    def open(self, kind, node, **terms):
-        if self.token_file:
-            terms |= {"credential": self.token_file.read_text(), "ca_file": self.ca_file}
-        try:
-            with kind(self.api(node), **terms) as client:
-                yield client
-        except evencast.Diverged:
-            raise
-        except evencast.Rejected as error:
-            assert re.search("forbidden|unauthorized", str(error))
-            raise TurnedAway from error
+    def launch(self, node, step):
+        step.get("subscribe", {})["brief"] = self.is_brief
+        return Program(
+            [sys.executable, HERE / "one_step.py", self.api(node), json.dumps(step), *self.access()]
+        )
 
-    def send(self, node, text, id, retry, first_node, **terms):
-        with self.open(evencast.Publisher, node) as publisher:
-            try:
-                terms["retry_of" if retry else "id"] = id
-                return {
-                    "type": "confirmed",
-                    "sequence": publisher.publish(text.encode(), node=first_node, **terms),
-                }
-            except evencast.Expired as error:
-                return {"type": "expired", "sequence": error.sequence}
-            except evencast.Refused as error:
-                return {"type": "refused", "reason": error.reason}
-            except evencast.OutcomeUnknown:
-                return {"type": "unknown"}
 
-    def events(self, node):
-        start = json.loads(self.cursor.read_text()) if self.cursor.exists() else "beginning"
-        with self.open(evencast.Subscriber, node, start=start) as subscriber:
-            for event in takewhile(lambda it: not isinstance(it, evencast.Live), subscriber):
-                it = dataclasses.asdict(event) | {"type": type(event).__name__.lower()}
-                yield it | {
-                    "text": it.get("data", b"").decode(),
-                    "from": it.get("start"),
-                    "to": it.get("end"),
-                }
-            self.cursor.write_text(json.dumps(subscriber.save(brief=self.is_brief)))
+def flags(**values):
+    named = {
+        f"--{key.replace('_', '-')}": it for key, it in values.items() if it is not None and it is not False
+    }
+    return [flag if it is True else f"{flag}={it}" for flag, it in named.items()]
+
+
+class Commands(Client):
+    """It resumes with `--output`."""
+
+    @property
+    def lines(self):
+        return self.cursor.with_suffix(".jsonl")
+
+    def launch(self, node, step):
+        [(kind, terms)] = step.items()
+        words = [*getattr(self, f"words_to_{kind}")(**terms), "--json", "--api", self.api(node)]
+        words += flags(**dict(zip(["credential_file", "ca_file"], self.access(), strict=False)))
+        return Program([self.venue.binary, *words], ends_by_signal=kind != "write")
+
+    def words_to_publish(self, text, id, retry, first_node, timeout_s, expires_in_s):
+        terms = flags(node=first_node, timeout=timeout_s, expires_in=expires_in_s)
+        return "publish", text, "--retry" if retry else "--id", f"{id:x}", *terms
+
+    def words_to_write(self, writer, timeout_s, expires_in_s, **words):
+        name = writer and flags(writer=writer["name"], lease=writer["lease_s"], standby=writer["standby"])
+        return "publish", *(name or []), *flags(timeout=timeout_s, expires_in=expires_in_s, **words)
+
+    def words_to_subscribe(self, start, prefixes, resume_every=None, **more):
+        words = "subscribe", f"--from={start}", *flags(**more)
+        return *words, *(f"--prefix={it}" for it in prefixes)
+
+    def words_to_tape(self, start, since_ns, prefixes):
+        since = since_ns and f"{datetime.fromtimestamp(since_ns // 10**9, UTC):%FT%T}.{since_ns % 10**9:09}Z"
+        return "tape", *flags(**{"from": start, "since": since}), *(f"--prefix={it}" for it in prefixes)
+
+    def send(self, node, **order):
+        told = super().send(node, **order)
+        assert told["exit"] == {"confirmed": 0, "unknown": 3}.get(told["type"], 1)
+        return told
+
+    def resume(self, node, **terms):
+        return super().resume(node, output=self.lines, **terms)
+
+    def await_word(self, program, **fields):
+        def has_it():
+            lines = self.lines.read_text().split("\n")[:-1] if self.lines.exists() else []
+            return any(fields.items() <= json.loads(it).items() for it in lines)
+
+        wait_until(has_it)
+
+    def told_by(self, program):
+        told_in_all(program)
+        events = [json.loads(it) for it in self.lines.read_text().splitlines()]
+        self.lines.unlink()
+        return events
+
+
+class CommandsAfter(Commands):
+    """It resumes with `--after`."""
+
+    await_word = Client.await_word
+
+    def resume(self, node, **terms):
+        return Client.resume(self, node, after=self.lines, **terms)
+
+    def told_by(self, program):
+        told_in_all(program)
+        with self.lines.open("a") as file:
+            file.writelines(json.dumps(it) + "\n" for it in program.told)
+        return program.told
 
 
 class WebSocket(Client):
@@ -164,8 +239,8 @@ class WebSocket(Client):
 
     matches_copies = True
 
-    def __init__(self, venue):
-        super().__init__(venue)
+    def __init__(self, *terms, **more):
+        super().__init__(*terms, **more)
         self.positions, self.turns = {}, {}
 
     @contextmanager
@@ -227,6 +302,9 @@ class WebSocket(Client):
                     )
                 yield event
 
+    def follow(self, node):
+        return lambda text: wait_until(lambda: text in self.read(node))
+
     def read(self, node):
         super().read(node)
         return sorted({self.turns.get(copy, copy): text for copy, text in self.used.items()}.values())
@@ -235,35 +313,58 @@ class WebSocket(Client):
 class JavaScript(WebSocket):
     """The library reads. It has no publisher but its writer, so the orders go as a plain WebSocket's do."""
 
-    READ = """
-    import { Subscriber } from "%s/clients/javascript/evencast.js";
-    import fs from "node:fs";
-    const [urls, file, token] = process.argv.slice(1);
-    const start = fs.existsSync(file) ? fs.readFileSync(file, "utf8") : "beginning";
-    const subscriber = await Subscriber.connect(urls.split(","), { start, token });
-    for await (const { bytes, ...it } of subscriber) {
-      if (it.type === "live") subscriber.close();
-      else console.log(JSON.stringify(it, (_, it) => (typeof it === "bigint" ? `#${it}#` : it)));
-    }
-    fs.writeFileSync(file, subscriber.save());
-    """
-    read = Client.read
+    read, events, follow = Client.read, Client.events, Client.follow
 
-    def events(self, node):
+    def urls(self, node):
         endpoints = [self.venue.tcp(node)] if isinstance(node, int) else node
-        urls = [f"wss://{it[4:]}" if it.startswith("tls:") else f"ws://{it}" for it in endpoints]
-        token = self.token_file.read_text() if self.token_file else ""
-        command = [*NODE, self.READ % ROOT, ",".join(urls), self.cursor, token]
-        environment = os.environ | ({"NODE_EXTRA_CA_CERTS": str(self.ca_file)} if token else {})
-        done = subprocess.run(
-            command, capture_output=True, text=True, timeout=2 * PATIENCE_S, env=environment
+        return [f"wss://{it[4:]}" if it.startswith("tls:") else f"ws://{it}" for it in endpoints]
+
+    def launch(self, node, step):
+        access = self.access()
+        command = [*NODE, HERE / "one_step.mjs", ",".join(self.urls(node)), json.dumps(step), *access[:1]]
+        return Program(
+            command, env=os.environ | {"NODE_EXTRA_CA_CERTS": str(self.ca_file)} if access[1:] else None
         )
-        if diverged := re.search(r"diverged: .* of node (\d+)", done.stderr):
-            raise evencast.Diverged(int(diverged[1]))
-        if done.returncode:
-            assert re.search("forbidden|unauthorized", done.stderr), done.stderr
-            raise TurnedAway
-        return [json.loads(re.sub(r'"#(\d+)#"', r"\1", it)) for it in done.stdout.splitlines()]
 
 
-KINDS = [Python, Commands, WebSocket, JavaScript, *([Rust] if RUST_CLIENT else [])]
+class Page(JavaScript):
+    """The same library in a browser's tab."""
+
+    def in_(self, tab):
+        self.tab = tab
+        return self
+
+    def launch(self, node, step):
+        access = {"urls": self.urls(node), "token": self.token_file and self.token_file.read_text()}
+        return InPage(self.tab, access, json.dumps(step))
+
+
+LIBRARIES = [Python, JavaScript, *([Rust] if RUST_CLIENT else [])]
+# These reconnect, retry and resume by themselves.
+CLIENTS = [*LIBRARIES, Commands]
+KINDS = [*CLIENTS, WebSocket]
+
+
+def at_once(clients, step):
+    """What `step(client)` gives for each, by name. A failure is given that name."""
+
+    def take(client):
+        try:
+            return step(client)
+        except BaseException as error:
+            error.add_note(f"The client is {client.name}.")
+            raise
+
+    with ThreadPoolExecutor(len(clients)) as pool:
+        return dict(zip([it.name for it in clients], pool.map(take, clients), strict=True))
+
+
+@contextmanager
+def following(clients, node, last):
+    """They are live from now until they have been shown `last`, and then save their places.
+
+    A node that has lost its clerks for 3 s replays no writer's order, so a subscriber must already be there.
+    """
+    stops = at_once(clients, lambda it: it.follow(node))
+    yield
+    at_once(clients, lambda it: stops[it.name](last))

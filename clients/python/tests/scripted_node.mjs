@@ -125,6 +125,7 @@ const cases = {
     ]) {
       const connecting = Subscriber.connect("ws://127.0.0.1:1", options);
       await settled();
+      await Node.last.greet();
       await Node.last.say({ type: "bookmark", text: "{}" }, stretch("gap"), order("stale", { expired: true }));
       await Node.last.say(order("first"), stretch("superseded"), stretch("abandoned"), order("last"));
       const [subscriber, told] = [await connecting, []];
@@ -140,6 +141,38 @@ const cases = {
     }
   },
 
+  async a_link_that_has_slowed_stays_late() {
+    const connecting = Subscriber.connect("ws://127.0.0.1:1", options);
+    await settled();
+    const node = Node.last;
+    await node.greet();
+    await node.say({ type: "time", time_ns: 0 }, { type: "bookmark", text: "{}" });
+    const next = (await connecting).orders().next();
+    await settled();
+    // For ten minutes, all that the node writes takes 50 ms.
+    for (let beats = 0; beats < 1200; beats++) {
+      node.taken();
+      nowMs += 450;
+      await node.say({ type: "heartbeat", time_ns: (nowMs - 50) * 1e6 });
+      nowMs += 50;
+      if (node.requests.some((it) => it.type === "ask_time")) await node.say({ type: "time", time_ns: (nowMs - 50) * 1e6 });
+    }
+    await node.say({ type: "order", text: "buy", arrival: "on_time", instant_ns: (nowMs - 50) * 1e6 });
+    assert.equal((await next).value.arrival, "late");
+  },
+
+  async a_first_answer_that_has_waited_does_not_hide_the_way() {
+    const connecting = Subscriber.connect("ws://127.0.0.1:1", options);
+    await settled();
+    await Node.last.greet();
+    // The way takes 50 ms, and the answer has waited for 150 more.
+    nowMs = 250;
+    await Node.last.say({ type: "time", time_ns: 50e6 }, { type: "bookmark", text: "{}" });
+    nowMs = 300;
+    await Node.last.say({ type: "order", text: "buy", arrival: "on_time", instant_ns: 250e6 });
+    assert.equal((await (await connecting).orders().next()).value.arrival, "late");
+  },
+
   async a_far_subscriber_is_not_told_on_time() {
     for (const [wayMs, arrival] of [[1, "on_time"], [50, "late"]]) {
       const connecting = Subscriber.connect("ws://127.0.0.1:1", options);
@@ -147,7 +180,7 @@ const cases = {
       const node = Node.last;
       await node.greet();
       nowMs += 2 * wayMs;
-      const answers = node.requests.filter((it) => it.type === "ask_time").map(() => ({ type: "time" }));
+      const answers = node.requests.filter((it) => it.type === "ask_time").map(() => ({ type: "time", time_ns: nowMs * 1e6 }));
       await node.say(...answers, { type: "bookmark", text: "{}" });
       await node.say({ type: "order", text: "buy", arrival: "on_time", instant_ns: nowMs * 1e6 });
       assert.equal((await (await connecting).orders().next()).value.arrival, arrival);

@@ -1,20 +1,18 @@
-"""One set of cases for the choice of an endpoint, through Python and through the commands, which use Rust."""
+"""One set of cases for the choice of an endpoint, through each library and the commands."""
 
 import json
-import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
-from threading import Timer
 
 import pytest
+from every_client import CLIENTS, JavaScript
+from programs import Failed
 from secure import Secure, wait_until
 from stand_in import frame
-from venue import PATIENCE_S, spare_address
+from venue import spare_address
 from ways import ARCHIVE, CUT_OFF, FIT, STALLED, Dud, Mute, Way, thread
 
 import evencast
-from evencast import Block, Order, Publisher, Subscriber, Tape, Writer
 
 ACROSS_THE_WORLD_S = 0.3
 FORBIDDEN = frame(0x14, b"\6")
@@ -36,96 +34,48 @@ def too_old(first):
     return frame(0x42, first.to_bytes(8, "little"))
 
 
-class Python:
-    """Each job returns once the real node has served it."""
+class Jobs:
+    """Each returns once the real node has served it."""
 
-    def __init__(self, node, *endpoints):
-        self.node, self.terms = node, node.as_("desk") | {"endpoint": endpoints}
+    def __init__(self, kind, node, *endpoints):
+        self.client, self.endpoints = kind(node).as_("desk"), endpoints
 
-    def publish_one(self):
-        with Publisher(**self.terms) as publisher:
-            publisher.publish(b"buy")
+    def publisher(self, **terms):
+        if isinstance(self.client, JavaScript):
+            pytest.skip("it publishes only as a writer")
+        return self.client.publisher(self.endpoints, **terms)
 
-    def publish_busily(self):
-        with Publisher(**self.terms) as publisher:
-            orders, deadline = [], time.monotonic() + PATIENCE_S
-            while not any(it.done() and not it._error for it in orders[-1000:]):
-                assert time.monotonic() < deadline
-                orders.append(publisher.submit(b"quote", timeout_s=2))
-                time.sleep(0.005)
-
-    def write(self):
-        with Writer("maker", lease_s=60, timeout_s=PATIENCE_S, **self.terms) as writer:
-            writer.publish(b"buy")
-
-    def subscribe(self):
-        with Subscriber(start="beginning", **self.terms) as subscriber:
-            self.receive(subscriber, Order)
-
-    def read_tape(self):
-        with Tape(start=0, **self.terms) as tape:
-            self.receive(tape, Block)
-
-    def fetch_proofs(self):
-        evencast.fetch_batch(1, self.node.first, **self.terms)
-
-    def receive(self, reader, kind):
-        deadline = time.monotonic() + PATIENCE_S
-        while not isinstance(reader.receive(1), kind):
-            assert time.monotonic() < deadline
-
-
-class Commands:
-    def __init__(self, node, *endpoints):
-        self.node, self.api = node, ",".join(endpoints)
+    def confirm(self, program):
+        program.send("buy")
+        assert program.outcomes(1)[0]["type"] == "confirmed"
 
     def publish_one(self):
-        self.run("publish --fail-fast buy")
+        self.confirm(self.publisher(fail_fast=True))
 
     def publish_busily(self):
-        def feed(pipe):
-            while not pipe.closed:
-                pipe.write(b"quote\n")
+        def feed():
+            while program.process.poll() is None:
+                program.send("quote")
                 time.sleep(0.005)
 
-        with self.piped("publish --timeout 2 --json") as command:
-            thread(feed, command.stdin)
-            assert any(json.loads(line)["type"] == "confirmed" for line in command.stdout)
+        program = self.publisher(timeout_s=2)
+        thread(feed)
+        program.next("confirmed")
 
     def write(self):
-        self.run("publish --writer maker --lease 60 --timeout 50 buy")
+        self.confirm(self.client.writer(self.endpoints, "maker", timeout_s=50))
 
     def subscribe(self):
-        self.run("subscribe --from beginning --count 1")
+        self.client.subscriber(self.endpoints).next("order")
 
     def read_tape(self):
-        self.run("tape --from 0 --count 1")
-
-    def fetch_proofs(self):
-        self.run(f"batch 1 {self.node.first}")
-        self.run("tape --proof 0")
-
-    def run(self, words):
-        code, said = self.node.command(words, "desk", api=self.api)
-        if code:
-            raise evencast.EvencastError(said)
-
-    @contextmanager
-    def piped(self, words):
-        words += f" --api {self.api} --credential-file desk.token --ca-file api.crt"
-        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
-        with subprocess.Popen(
-            [self.node.binary, *words.split()], cwd=self.node.directory, **pipes
-        ) as command:
-            (timer := Timer(PATIENCE_S, command.kill)).start()
-            try:
-                yield command
-            finally:
-                timer.cancel()
-                command.kill()
+        self.client.tape(self.endpoints, start=0).next("block")
 
 
-pytestmark = pytest.mark.parametrize("client", [Python, Commands])
+@pytest.fixture(params=CLIENTS)
+def client(request, node):
+    yield lambda node, *endpoints: Jobs(request.param, node, *endpoints)
+    node.stack.close()
 
 
 @pytest.mark.parametrize("job", ["publish_busily", "write", "subscribe", "read_tape"])
@@ -174,15 +124,19 @@ def test_one_endpoints_final_answer_does_not_speak_for_one_that_is_down(node, cl
         reader.result()
 
 
-def test_it_gives_up_once_every_endpoint_has_given_a_final_answer(node, client):
+@pytest.mark.parametrize("step", [1, -1], ids=["archive_last", "archive_first"])
+def test_it_gives_up_once_every_endpoint_has_given_a_final_answer(node, client, step):
     with (
         Dud(FIT, to_readers=too_old(9)) as near,
         Dud(ARCHIVE, to_readers=too_old(5)) as archive,
         Way(archive.address, ACROSS_THE_WORLD_S) as far,
-        pytest.raises(evencast.EvencastError, match="begins at block 5"),
+        pytest.raises(Failed, match="begins at block 5"),
     ):
-        client(node, near.address, far.address).read_tape()
+        client(node, *[near.address, far.address][::step]).read_tape()
 
 
-def test_proofs_come_from_whichever_endpoint_has_them(node, client):
-    client(node, spare_address(), node.archive, node.endpoint).fetch_proofs()
+def test_proofs_come_from_whichever_endpoint_has_them(node):
+    endpoints = spare_address(), node.archive, node.endpoint
+    evencast.fetch_batch(1, node.first, endpoints, **node.as_("desk"))
+    for words in f"batch 1 {node.first}", "tape --proof 0":
+        assert node.command(words, "desk", api=",".join(endpoints))[0] == 0

@@ -1,11 +1,10 @@
 """One set of cases, through each library, the commands and a plain WebSocket. The tape is the judge."""
 
 import json
-from concurrent.futures import ThreadPoolExecutor
 from itertools import takewhile
 
 import pytest
-from every_client import KINDS, Commands, TurnedAway, WebSocket
+from every_client import KINDS, Commands, TurnedAway, WebSocket, at_once, following
 from secure import Secure, wait_until
 from test_other_interfaces import hear, stream
 from venue import Venue, spare_address
@@ -15,9 +14,7 @@ from evencast import Publisher, Tape
 
 def each(clients, step):
     """What `step(client, name, id)` gives for all the clients at once, by name."""
-    names = [type(it).__name__ for it in clients]
-    with ThreadPoolExecutor() as pool:
-        return dict(zip(names, pool.map(step, clients, names, range(1, 10)), strict=True))
+    return at_once(clients, lambda it: step(it, it.name, clients.index(it) + 1))
 
 
 def taped(venue, node=0):
@@ -164,15 +161,13 @@ def test_a_subscriber_ends_with_the_tapes_orders_once_each_after_a_failover_and_
             each(clients, lambda it, *_: wait_until(lambda: text in it.read(node)))
 
         # With the clerks down, orders are shown and never confirmed. Then every copy of them is lost.
-        for clerk in 2, 3:
-            venue.kill(clerk)
-        with stream(venue, 0) as socket:
+        with following(clients, 0, "nor this"), stream(venue, 0) as socket:
+            venue.kill(2), venue.kill(3)
             accept(socket, "f1", "never retried")
             accept(socket, "f200000713ec1d7412", "the writer's", number=number, turn=1)
             for id, client in enumerate(clients, 1):
                 accept(socket, f"{id:x}", type(client).__name__)
             accept(socket, "f3", "nor this")
-        read_up_to("nor this", 0)
         in_doubt = each(clients, lambda it, name, id: it.publish(0, name, id, retry=True, timeout_s=1))
         assert set(in_doubt.values()) == {("unknown", None)}
         for node in 0, 1:

@@ -9,11 +9,10 @@ from contextlib import suppress
 from itertools import islice
 
 import pytest
-from secure import wait_until
 from venue import PATIENCE_S, Venue, spare_address
 from ways import Mute
 
-from evencast import Block, EvencastError, Opening, OutcomeUnknown, Publisher, Subscriber, Tape, Writer
+from evencast import EvencastError, Opening, OutcomeUnknown, Publisher, Subscriber, Tape, Writer
 
 ARCHIVE = 9
 
@@ -74,43 +73,11 @@ def test_orders_gives_a_confirmed_order_that_its_node_fetched_after_the_expiry(v
         require(next(subscriber.orders()).data == b"quote", "a confirmed order is skipped")
 
 
-def test_a_reader_leaves_an_archive_that_has_lost_its_source(venue):
-    archive = archive_of(venue, 0)
-    venue.kill(0)
-    with Tape(venue.unix(1)) as tape:
-        start = tape.cursor + 4
-    with Tape([archive, venue.tcp(1)], start=start) as tape:
-        deadline = time.monotonic() + 15
-        while not isinstance(tape.receive(1), Block):
-            require(time.monotonic() < deadline, "it waits at the archive")
-
-
 def test_a_publisher_passes_over_an_archive_among_its_endpoints(venue):
     sequence = None
     with Publisher([archive_of(venue, 0), venue.tcp(1)]) as publisher, suppress(EvencastError):
         sequence = publisher.publish(b"buy")
     require(sequence, "it stays at the archive")
-
-
-def test_a_subscriber_and_the_commands_pass_over_an_archive_too(venue):
-    nodes = f"{archive_of(venue, 0)},{venue.tcp(1)}"
-    with Subscriber(nodes) as subscriber:
-        venue.run(f"publish --api {nodes} buy")
-        assert next(subscriber.orders()).data == b"buy"
-    assert venue.run(f"subscribe --api {nodes} --from beginning --count 1").endswith(" buy")
-
-
-def test_a_reader_leaves_a_node_that_was_cut_off_before_it_came():
-    with Venue(5) as venue:
-        venue.run("venue remove node-0")
-        with Publisher(venue.unix(0)) as publisher:
-            wait_until(lambda: publisher.health and publisher.health.cut_off)
-        with Tape(venue.unix(1)) as tape:
-            start = tape.cursor + 4
-        with Tape([venue.tcp(0), venue.tcp(1)], start=start) as tape:
-            deadline = time.monotonic() + 15
-            while not isinstance(tape.receive(1), Block):
-                require(time.monotonic() < deadline, "it waits at the node that is cut off")
 
 
 @pytest.mark.parametrize("nodes", [1, 2])

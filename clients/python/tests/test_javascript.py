@@ -1,27 +1,21 @@
-"""The JavaScript library, held against this one. Node runs it, and so does Chromium."""
+"""The JavaScript library, held against this one. Node runs it."""
 
 import json
 import random
 import re
-import signal
 import subprocess
 import sys
-import threading
 from contextlib import ExitStack
-from functools import partial
-from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
-from urllib.request import urlopen
 
 import pytest
 from every_client import NODE
-from secure import wait_until
 from test_engines import BOOK, read_until
 from venue import PATIENCE_S, Venue
 from websockets.exceptions import InvalidStatus
 from websockets.sync.client import connect
 
-from evencast import Publisher, Tape, TapeOrder, Writer
+from evencast import Publisher, Tape, Writer
 
 ROOT = Path(__file__).parents[3]
 IMPORTS = f"""
@@ -52,19 +46,6 @@ for (const options of [
   { start: 0, token: "wrong" }, { since_ns: 5 },
 ]) print(await first(options).catch((it) => it.constructor.name));
 """
-WRITES_ACROSS_A_FAULT = """
-const long = { leaseMs: 60000, timeoutMs: 60000 };
-const writer = await Writer.open("maker", urls, long);
-const submit = (from, to) => [...Array(to - from).keys()].map((it) => writer.submit(`${from + it}`, long));
-const receipts = submit(0, 1000);
-await receipts[0];
-receipts.push(...submit(1000, 1500));
-process.kill(...process.argv.slice(3).map(Number));
-receipts.push(...submit(1500, 2000));
-print((await Promise.all(receipts)).map((it) => [it.publisher, it.sequence, it.time_ns]));
-// Node would wait for the stopped node to answer the closing of its WebSocket.
-process.stdout.write("", () => process.exit());
-"""
 IS_REFUSED_AND_FENCED = """
 const tell = async (attempt) => print(await attempt.then(() => "done", (it) => it.constructor.name));
 const long = { leaseMs: 60000, token };
@@ -90,7 +71,9 @@ next.close();
 
 
 def run_node(script: str, *arguments: str) -> "subprocess.Popen[str]":
-    return subprocess.Popen([*NODE, IMPORTS + script, *arguments], stdout=subprocess.PIPE, text=True)
+    return subprocess.Popen(
+        [*NODE, "--input-type=module", "-e", IMPORTS + script, *arguments], stdout=subprocess.PIPE, text=True
+    )
 
 
 def with_token(venue: Venue, origin: str = "https://desk.example") -> str:
@@ -101,14 +84,15 @@ def with_token(venue: Venue, origin: str = "https://desk.example") -> str:
     return (venue.directory / "page.token").read_text().strip()
 
 
-def test_it_reads_the_same_blocks_and_makes_the_same_trades_across_a_failover(
-    monkeypatch: pytest.MonkeyPatch,
-) -> None:
+def test_it_reads_the_same_blocks_and_makes_the_same_trades_across_a_failover() -> None:
     venue, draw = Venue(4), random.Random(1)
     token, urls = with_token(venue), f"ws://{venue.tcp(0)},ws://{venue.tcp(1)}"
-    monkeypatch.setattr("evencast.Publisher", partial(Publisher, credential=token))
     awkward = [b"\xff\0", b'"12345678901234567890\\', "caf\u00e9 \U0001f600".encode(), *[b"x" * 4000] * 60]
-    with venue, Publisher(venue.unix(2)) as publisher, run_node(READS_UNTIL_THE_END, urls, token) as reader:
+    with (
+        venue.asking("page"),
+        Publisher(venue.unix(2)) as publisher,
+        run_node(READS_UNTIL_THE_END, urls, token) as reader,
+    ):
         assert reader.stdout
         lines = [reader.stdout.readline()]
         with Writer("maker", venue.unix(3), lease_s=60) as writer:
@@ -152,28 +136,6 @@ def test_it_reads_the_same_blocks_and_makes_the_same_trades_across_a_failover(
         with run_node(SELECTS_AND_IS_REFUSED, f"ws://{venue.tcp(0)}", token) as other:
             told = [json.loads(it) for it in other.stdout or ()]
         assert told == [["end"], "Rejected", "Rejected", "TypeError"]
-
-
-def standing_until(venue: Venue, node: int, last: bytes) -> list[TapeOrder]:
-    with Tape(venue.unix(node), start=0) as tape:
-        blocks = read_until(
-            tape, lambda it: any(order.data == last and not order.void for order in it.orders)
-        )
-        return [order for block in blocks for order in block.orders if order.data and not order.void]
-
-
-@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
-def test_its_writer_moves_to_the_next_node_and_no_order_is_doubled_or_out_of_turn(fault: int) -> None:
-    venue, texts = Venue(4, rules={"max_orders_per_s": 2000}), list(map(str, range(2000)))
-    venue.name_firm(0, 1)
-    with venue:
-        urls, target = f"ws://{venue.tcp(0)},ws://{venue.tcp(1)}", str(venue.processes[0].pid)
-        with run_node(WRITES_ACROSS_A_FAULT, urls, "", target, str(int(fault))) as program:
-            receipts = json.loads(program.communicate()[0])
-        taped = standing_until(venue, 2, b"1999")
-    assert [it.data.decode() for it in taped] == texts
-    assert receipts == [[it.publisher, str(it.sequence), str(it.time_ns)] for it in taped]
-    assert taped[-1].publisher == venue.ids[1]
 
 
 def test_its_writer_tells_each_outcome_as_the_tape_has_it_and_the_readme_runs() -> None:
@@ -224,44 +186,3 @@ def test_a_page_gets_in_only_from_an_origin_that_the_config_names_and_with_a_tok
         config.write_text(config.read_text().replace("desk.example", "desk.example/book"))
         with pytest.raises(subprocess.CalledProcessError):
             venue.run("validate --config 0.toml")
-
-
-def test_the_page_shows_the_book_in_a_browser(tmp_path: Path) -> None:
-    server = ThreadingHTTPServer(("127.0.0.1", 0), partial(SimpleHTTPRequestHandler, directory=ROOT))
-    threading.Thread(target=server.serve_forever, daemon=True).start()
-    venue, origin = Venue(1), f"http://127.0.0.1:{server.server_port}"
-    token = with_token(venue, origin)
-    page = f"{origin}/examples/book/book.html#api=ws://{venue.tcp(0)}&token={token}"
-    # It may look up no name, so it reaches nothing beyond this host.
-    options = (
-        "--headless --no-sandbox --disable-background-networking --disable-component-update --no-first-run"
-    )
-    command = ["chromium", *options.split(), "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*"]
-    command += ["--remote-debugging-port=0", f"--user-data-dir={tmp_path}", page]
-    with ExitStack() as stack:
-        stack.callback(server.shutdown)
-        stack.push(venue)
-        venue.start(0)
-        publisher = stack.enter_context(Publisher(venue.unix(0), credential=token))
-        browser = stack.enter_context(subprocess.Popen(command, stderr=subprocess.DEVNULL))
-        stack.callback(browser.terminate)
-        assert publisher.wait_ready(PATIENCE_S)
-        for order in b"sell 5 at 100", b"buy 2 at 101", b"buy 7 at 98":
-            publisher.publish(order, timeout_s=PATIENCE_S)
-        wait_until(lambda: (file := tmp_path / "DevToolsActivePort").exists() and bool(file.read_text()))
-        tabs = f"http://127.0.0.1:{(tmp_path / 'DevToolsActivePort').read_text().split()[0]}/json"
-
-        def shows_the_book() -> bool:
-            cells = "[...document.querySelectorAll('td')].map((it) => it.textContent).join(' ')"
-            for tab in (it for it in json.load(urlopen(tabs)) if it["url"].startswith(origin)):
-                with connect(tab["webSocketDebuggerUrl"]) as tools:
-                    tools.send(
-                        json.dumps({"id": 1, "method": "Runtime.evaluate", "params": {"expression": cells}})
-                    )
-                    shown = (
-                        json.loads(tools.recv()).get("result", {}).get("result", {}).get("value", "").split()
-                    )
-                    return shown[:4] + shown[5:] == ["98", "7", "100", "3", "100", "2"]
-            return False
-
-        wait_until(shows_the_book)

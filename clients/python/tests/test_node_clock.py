@@ -81,6 +81,14 @@ def test_the_way_from_the_node_counts_until_a_quicker_answer_comes(lead_ms: int)
     assert arrival(clock, 1002, 1002 + lead_ms) is Arrival.ON_TIME
 
 
+def test_a_first_heartbeat_that_has_waited_does_not_hide_the_way() -> None:
+    clock = NodeClock()
+    clock.round_trip_ns = 100 * MS
+    clock.handle_heartbeat(1200 * MS, Heartbeat(1000 * MS))
+    clock.judge(1250 * MS, order := Order(1, 1, 1, 1200 * MS, 1200 * MS, Arrival.ON_TIME, b""))
+    assert order.arrival is Arrival.LATE
+
+
 def test_a_link_that_has_slowed_stays_late_after_the_clock_is_set_back() -> None:
     clock = NodeClock()
     arrival(clock, 5000, 5000)

@@ -1,7 +1,7 @@
 """A subscriber with no library is shown two copies of a writer's order, and the first is abandoned."""
 
 import pytest
-from every_client import JavaScript, Python, WebSocket
+from every_client import JavaScript, Python, WebSocket, following
 from secure import wait_until
 from test_every_client import accept, open_writer, start_again, taped
 from test_other_interfaces import stream
@@ -31,17 +31,18 @@ def held():
                 wait_until(lambda client=client: text in client.read(node))
             return {type(it): it.read(node) for it in clients}
 
-        def write(node, last, shown=clients):
+        def write(node, last):
             with stream(venue, node) as socket:
                 accept(socket, "f200000713ec1d7412", "the writer's", number=number, turn=1)
                 accept(socket, "f3", last)
-            return read_up_to(last, node, shown)
 
-        venue.kill(2), venue.kill(3), write(0, "lost")
+        with following(clients, 0, "lost"):
+            venue.kill(2), venue.kill(3), write(0, "lost")
         for node in 0, 1:
             venue.kill(node), venue.wipe(node)
         start_again(venue, 1, 2, 3)
-        before = write(1, "later", clients[1:])
+        write(1, "later")
+        before = read_up_to("later", 1, clients[1:])
         start_again(venue, 0)
         assert taped(venue)["the writer's"][0] == "confirmed"
         return before, read_up_to("end", 3)

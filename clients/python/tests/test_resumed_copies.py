@@ -3,7 +3,7 @@
 import json
 
 import pytest
-from every_client import Commands, Python
+from every_client import Commands, CommandsAfter, Python, following
 from secure import wait_until
 from test_every_client import accept, open_writer, start_again, taped
 from test_other_interfaces import stream
@@ -12,19 +12,7 @@ from venue import Venue
 from evencast import Diverged
 
 
-class HandledLines(Commands):
-    """It resumes with `--after`."""
-
-    def events(self, node):
-        handled = self.cursor.with_suffix(".handled")
-        words = f"subscribe --from beginning --until-live --cursor {self.cursor} --after {handled}"
-        events = self.run(node, *words.split())
-        with handled.open("a") as file:
-            file.writelines(json.dumps(it) + "\n" for it in events)
-        return events
-
-
-class LastLine(HandledLines):
+class LastLine(CommandsAfter):
     """Its file of handled lines leaves out the first copy."""
 
 
@@ -70,30 +58,31 @@ def held():
     venue.name_firm(0, 1)
     with venue:
         clients = [
-            it(venue) for it in (HandledLines, AfterBoth, Commands, Python, Old, Whole, Brief, Bare, LastLine)
+            it(venue)
+            for it in (CommandsAfter, AfterBoth, Commands, Python, Old, Whole, Brief, Bare, LastLine)
         ]
         number = open_writer(venue)
 
-        def read_up_to(text, node, shown=clients):
+        def read_up_to(text, node, shown):
             for client in shown:
                 wait_until(lambda client=client: text in client.read(node))
             for client in clients[len(shown) :]:
                 client.read(node)
 
-        def write(node, last, shown=clients):
+        def write(node, last):
             with stream(venue, node) as socket:
                 accept(socket, "f200000713ec1d7412", "the writer's", number=number, turn=1)
                 accept(socket, "f3", last)
-            read_up_to(last, node, shown)
 
-        venue.kill(2), venue.kill(3), write(0, "lost")
+        with following(clients, 0, "lost"):
+            venue.kill(2), venue.kill(3), write(0, "lost")
         for client in clients[4:-1]:
             save_as_0_4_0(client)
-        handled = clients[-1].cursor.with_suffix(".handled")
+        handled = clients[-1].lines
         handled.write_text(next(it for it in handled.read_text().splitlines(keepends=True) if '"lost"' in it))
         for node in 0, 1:
             venue.kill(node), venue.wipe(node)
-        start_again(venue, 1, 2, 3), write(1, "later", clients[:4])
+        start_again(venue, 1, 2, 3), write(1, "later"), read_up_to("later", 1, clients[:4])
         before = {type(it): list(it.used.values()) for it in clients}
         save_as_0_4_0(clients[1]), start_again(venue, 0)
         assert taped(venue).keys() == {"the writer's", "later"}
@@ -110,7 +99,7 @@ def held():
         return before, {type(it): read(it) for it in clients}
 
 
-@pytest.mark.parametrize("kind", [HandledLines, Commands, Python])
+@pytest.mark.parametrize("kind", [CommandsAfter, Commands, Python])
 def test_it_keeps_an_order_that_stands_through_another_node(held, kind):
     before, after = held
     assert before[kind].count("the writer's") == 1

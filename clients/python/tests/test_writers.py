@@ -11,7 +11,7 @@ from test_other_interfaces import hear, run, stream
 from venue import PATIENCE_S, Venue
 
 import evencast
-from evencast import Block, Fenced, Lapse, Publisher, Rejected, Subscriber, Tape, Turn, Writer
+from evencast import Block, Fenced, Lapse, Publisher, Subscriber, Tape, Turn, Writer
 
 # No stall of a busy machine outlasts it.
 LONG = {"lease_s": 60, "timeout_s": PATIENCE_S}
@@ -37,38 +37,6 @@ def blocks_until(venue, node, data):
 
 def standing(blocks):
     return [order for block in blocks for order in block.orders if order.data and not order.void]
-
-
-@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
-def test_every_client_moves_to_its_next_node_and_no_order_is_doubled_or_out_of_turn(venue, fault):
-    nodes, texts = [venue.unix(0), venue.tcp(1)], [b"%d" % number for number in range(2000)]
-    with (
-        Writer("maker", nodes, **LONG) as writer,
-        Tape(nodes, start=0) as tape,
-        Subscriber(",".join(nodes)) as live,
-    ):
-        receipts = [writer.submit(text, timeout_s=60) for text in texts[:1000]]
-        receipts[-1 if fault == signal.SIGKILL else 0].confirmed()
-        receipts += [writer.submit(text, timeout_s=60) for text in texts[1000:1500]]
-        venue.processes[0].send_signal(fault)
-        receipts += [writer.submit(text, timeout_s=60) for text in texts[1500:]]
-        places = [(it.confirmed(), it.publisher) for it in receipts]
-        assert (places[0][1], places[-1][1]) == (venue.ids[0], venue.ids[1])
-        with Publisher([venue.unix(0), venue.unix(2)]) as publisher:
-            publisher.wait_ready(PATIENCE_S)
-            publisher.publish(b"plain")
-        assert any(order.data == b"plain" for order in live.orders())
-        assert any(order.data == b"plain" for block in tape for order in block.orders)
-        venue.processes[0].send_signal(signal.SIGCONT)
-        if fault == signal.SIGKILL:
-            venue.kill(0)
-            venue.start(0)
-        venue.await_ready(0)
-        assert run(venue, 0, "publish", "--timeout", "60", "last")[0] == 0
-    blocks = blocks_until(venue, 3, b"last")
-    assert blocks == blocks_until(venue, 0, b"last")
-    assert [it.data for it in standing(blocks)] == [*texts, b"plain", b"last"]
-    assert [(it.sequence, it.publisher) for it in standing(blocks)][:-2] == places
 
 
 def test_quotes_that_were_held_up_do_not_follow_the_next_writers_cancel(venue):
@@ -107,12 +75,6 @@ def test_a_retry_is_not_published_again_by_another_of_its_endpoints(venue):
     assert subprocess.run(retry).returncode == 3
     assert run(venue, 1, "publish", "last")[0] == 0
     assert [it.data for it in standing(blocks_until(venue, 1, b"last"))] == [b"once", b"last"]
-
-
-def test_nodes_of_two_firms_are_refused_at_once(venue, monkeypatch):
-    monkeypatch.setattr(evencast._writer, "ANSWER_TIME_S", PATIENCE_S)
-    with pytest.raises(Rejected, match="not one firm's"):
-        Writer("maker", [venue.unix(0), venue.unix(2)])
 
 
 def test_a_standby_takes_over_once_the_tape_states_the_lapse(venue):

@@ -1,5 +1,6 @@
 """What a client can meet at an endpoint: a long way to a real node, or a node that is of no use."""
 
+import json
 import queue
 import socket
 import struct
@@ -9,6 +10,8 @@ from contextlib import suppress
 
 from stand_in import frame
 from venue import spare_address
+from websockets.frames import Opcode
+from websockets.server import ServerProtocol
 
 
 def health(refusal=0, caught_up=True, cut_off=False, confirming=True):
@@ -58,10 +61,10 @@ class Server:
 
 
 class Way(Server):
-    """A proxy with this round trip, which TCP's handshake takes too."""
+    """A proxy with this round trip, which TCP's handshake takes too. It may also have a rate."""
 
-    def __init__(self, to, round_trip_s):
-        self.to, self.round_trip_s, self.is_up = to, round_trip_s, True
+    def __init__(self, to, round_trip_s, bytes_per_s=None):
+        self.to, self.round_trip_s, self.bytes_per_s, self.is_up = to, round_trip_s, bytes_per_s, True
 
     def serve(self, client):
         if not self.is_up:
@@ -76,7 +79,8 @@ class Way(Server):
 
     def take(self, source, line):
         try:
-            while data := source.recv(65536):
+            while data := source.recv(4096 if self.bytes_per_s else 65536):
+                self.bytes_per_s and time.sleep(len(data) / self.bytes_per_s)
                 line.put((time.monotonic() + self.round_trip_s / 2, data))
         finally:
             line.put(None)
@@ -93,6 +97,36 @@ class Mute(Server):
         pass
 
 
+def as_frame(request):
+    start = request.get("from") if isinstance(request.get("from"), int) else 0
+    return {
+        "writer": (0x09, bytes(3) + start.to_bytes(8, "little")),
+        "publish": (0x02, bytes.fromhex(request.get("id", ""))),
+        "subscribe": (0x04, b""),
+        "tape": (0x0F, start.to_bytes(8, "little")),
+    }.get(request["type"], (0, b""))
+
+
+def as_json(frames):
+    while frames:
+        end = 4 + int.from_bytes(frames[:4], "little")
+        kind, body, frames = frames[4], frames[5:end], frames[end:]
+        number, flags = int.from_bytes(body, "little"), map(bool, body[2:])
+        yield {
+            0x10: {"type": "welcome", "node": 9, "venue": "loopback"},
+            0x11: {"type": "health", "refusal": {5: "cut_off", 14: "read_only"}.get(number & 255)}
+            | dict(zip(["caught_up", "cut_off", "confirming"], flags, strict=False)),
+            0x12: {"type": "heartbeat", "time_ns": 0},
+            0x14: {"type": "closed", "reason": "forbidden"},
+            0x20: {"type": "accepted", "id": body[:16].hex()},
+            0x22: {"type": "refused", "id": body[:16].hex(), "reason": "cut_off"},
+            0x24: {"type": "firm", "firm": 1, "auction_ms": 0},
+            0x30: {"type": "bookmark", "text": '{"version":1,"cursor":{}}'},
+            0x40: {"type": "taping", "next": number},
+            0x42: {"type": "too_old", "first": number},
+        }[kind]
+
+
 class Dud(Server):
     """A node of firm 1 that shows no order and confirms none. It may seem fit until a client relies on it."""
 
@@ -101,12 +135,35 @@ class Dud(Server):
         self.orders = self.readers = 0
 
     def serve(self, stream):
+        if stream.recv(1, socket.MSG_PEEK) == b"G":
+            return self.serve_websocket(stream)
         with stream.makefile("rb") as requests:
             requests.read(4)
             while body := requests.read(int.from_bytes(requests.read(4), "little")):
                 stream.sendall(self.answer(body[0], body[1:]))
                 if body[0] == 0x01:
-                    thread(self.beat, stream)
+                    thread(self.beat, stream.sendall)
+        return None
+
+    def serve_websocket(self, stream):
+        """It has each request answered as a frame, and gives that answer as JSON."""
+        protocol, lock = ServerProtocol(subprotocols=["evencast"]), threading.Lock()
+
+        def send(frames):
+            with lock:
+                for message in as_json(frames) if protocol.state.name == "OPEN" else ():
+                    protocol.send_text(json.dumps(message).encode())
+                stream.sendall(b"".join(protocol.data_to_send()))
+
+        while data := stream.recv(65536):
+            with lock:
+                protocol.receive_data(data)
+            for event in protocol.events_received():
+                if not hasattr(event, "opcode"):
+                    protocol.send_response(protocol.accept(event))
+                    send(self.answer(0x01, b"")), thread(self.beat, send)
+                elif event.opcode is Opcode.TEXT:
+                    send(self.answer(*as_frame(json.loads(event.data))))
 
     def answer(self, kind, body):
         match kind:
@@ -131,7 +188,7 @@ class Dud(Server):
         self.seems_fit = False
         return self.health + answer
 
-    def beat(self, stream):
+    def beat(self, send):
         while True:
             time.sleep(0.5)
-            stream.sendall(HEARTBEAT)
+            send(HEARTBEAT)

@@ -21,6 +21,8 @@ use crate::{
 };
 
 const READ_BYTES: usize = 16 * 1024;
+/// So long may a reader of a backlog keep its thread's other tasks waiting.
+const LONGEST_TURN: Duration = Duration::from_millis(4);
 /// How a TLS server begins its complaint about bytes that are not TLS.
 pub(crate) const TLS_ALERT: [u8; 2] = [0x15, 0x03];
 pub(crate) const WANTS_TLS: &str = "that port speaks only TLS, so write it as tls:HOST:PORT";
@@ -100,6 +102,8 @@ pub struct Connection {
     health: Health,
     silence_limit: Duration,
     heard: Instant,
+    /// When it last gave way, plus the time that it has since waited for the socket.
+    turn_began: Instant,
     /// Moved on only when it fires, which spares a timer for every read.
     alarm: Pin<Box<Sleep>>,
 }
@@ -143,6 +147,7 @@ impl Connection {
             health: Health::GOOD,
             silence_limit: limit,
             heard: Instant::now(),
+            turn_began: Instant::now(),
             alarm: Box::pin(sleep(limit)),
         };
         connection.send(&Request::Hello {
@@ -176,6 +181,7 @@ impl Connection {
             if self.input.capacity() - self.input.len() < READ_BYTES / 4 {
                 self.input.reserve(READ_BYTES);
             }
+            let asked = Instant::now();
             let has_output = !(self.output.is_empty() && self.is_flushed);
             tokio::select! {
                 biased;
@@ -192,6 +198,7 @@ impl Connection {
                         return Err(Error::Ended);
                     }
                     self.heard = Instant::now();
+                    self.turn_began += self.heard - asked;
                 }
                 () = &mut self.alarm => {
                     if self.heard.elapsed() >= self.silence_limit {
@@ -200,6 +207,14 @@ impl Connection {
                     self.alarm.as_mut().reset(self.heard + self.silence_limit);
                 }
             }
+        }
+    }
+
+    /// A backlog never makes its reader wait, and a writer's task on the same thread must renew its lease.
+    pub(crate) async fn give_way(&mut self) {
+        if self.turn_began.elapsed() > LONGEST_TURN {
+            self.turn_began = Instant::now();
+            tokio::task::yield_now().await;
         }
     }
 

@@ -71,8 +71,10 @@ impl NodeClock {
                     || self.seems_far();
             }
             (Event::Order(order), Some(lead_ns)) => {
-                let ahead_ns = lead_ns.saturating_sub(self.way_ns()).saturating_sub(self.skew_ns);
-                let at_node = now.as_nanos().saturating_sub_signed(ahead_ns);
+                // If every heartbeat so far has waited, the order seems to come before it was written.
+                let written = now.as_nanos().saturating_sub_signed(lead_ns.saturating_sub(self.skew_ns));
+                let written = written.max(order.instant.min(order.arrived).as_nanos());
+                let at_node = written.saturating_add_signed(self.way_ns());
                 order.arrival =
                     order.arrival.when_had(WallTime::from_nanos(at_node), order.instant, order.arrived);
             }
@@ -219,6 +221,13 @@ mod tests {
             clock.handle_time(at(1001 + lead_ms), at(1001 + lead_ms), at(1001));
             assert_eq!(arrival(clock, 1002, 1002 + lead_ms), Arrival::OnTime);
         }
+    }
+
+    #[test]
+    fn a_first_heartbeat_that_has_waited_does_not_hide_the_way() {
+        let clock = &mut NodeClock { round_trip: Duration::from_millis(100), ..NodeClock::default() };
+        arrival(clock, 1000, 1200);
+        assert_eq!(judged(clock, 1200, 1250), Arrival::Late);
     }
 
     #[test]

@@ -90,6 +90,9 @@ impl Subscriber {
         if let Some(event) = self.next_queued() {
             return Ok(event);
         }
+        if let Some(connection) = &mut self.connection {
+            connection.give_way().await;
+        }
         let error = loop {
             let Some(connection) = &mut self.connection else {
                 let found = self.endpoints.find(Fitness::Unfit).await?;

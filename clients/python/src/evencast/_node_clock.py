@@ -78,7 +78,10 @@ class NodeClock:
     def judge(self, now_ns: int, order: Order) -> None:
         """Call it as the trader gets `order`."""
         if order.arrival is Arrival.ON_TIME and self._lead_ns is not None:
+            # If every heartbeat so far has waited, the order seems to come before it was written.
+            waited_ns = max(
+                now_ns - self._lead_ns + self.skew_ns - min(order.instant_ns, order.arrived_ns), 0
+            )
             # Half a round trip of the lead is the way from the node, and no difference between the clocks.
-            at_node_ns = now_ns - self._lead_ns + self.round_trip_ns // 2 + self.skew_ns
-            if at_node_ns - min(order.instant_ns, order.arrived_ns) > LATE_AFTER_NS:
+            if waited_ns + self.round_trip_ns // 2 > LATE_AFTER_NS:
                 order.arrival = Arrival.LATE

@@ -98,6 +98,9 @@ impl Tape {
 
     /// As [`next`](Self::next), but it also tells why no block comes.
     pub async fn next_event(&mut self) -> Result<TapeEvent, Error> {
+        if let Some(connection) = &mut self.connection {
+            connection.give_way().await;
+        }
         let error = loop {
             let outcome = match &mut self.connection {
                 Some(_) if self.idle_beats > MOST_IDLE_BEATS && self.endpoints.has_others() => {

@@ -1,0 +1,246 @@
+"""Each case runs through every library's writer and the command's at once, on real nodes. The tape judges."""
+
+import os
+import re
+import signal
+import time
+from collections import Counter
+
+import pytest
+from every_client import CLIENTS, LIBRARIES, at_once
+from test_engines import read_until
+from venue import PATIENCE_S, Venue
+from ways import Way, thread
+
+from evencast import Publisher, Tape, Void
+
+
+def firm(**rules):
+    """Nodes 0 and 1 are one firm."""
+    venue = Venue(4, rules=rules)
+    venue.name_firm(0, 1)
+    return venue
+
+
+def both(venue, *nodes):
+    return [venue.tcp(it) for it in nodes or (0, 1)]
+
+
+def pause(*processes):
+    for it in processes:
+        it.send_signal(signal.SIGSTOP), os.waitpid(it.pid, os.WUNTRACED)
+
+
+def resume(*processes):
+    for it in processes:
+        it.send_signal(signal.SIGCONT)
+
+
+def confirm(writer, *texts):
+    writer.send(*texts)
+    told = writer.outcomes(len(texts))
+    assert Counter(it["type"] for it in told) == {"confirmed": len(texts)}
+    return told
+
+
+def blocks_so_far(venue, node, token=None):
+    access = f"--credential-file {token}.token" if token else ""
+    id = int(venue.run(f"publish last --timeout 60 --api {venue.unix(node)} {access}").split()[0], 16)
+    with Tape(venue.unix(node), start=0, credential=token and venue.token(token)) as tape:
+        return list(read_until(tape, lambda block: any(it.id == id for it in block.orders)))
+
+
+def written(blocks, name):
+    return [it for block in blocks for it in block.orders if it.data and it.writer and it.writer.name == name]
+
+
+def texts_in(orders):
+    return [it["text"] for it in orders if it.get("text") and not (it.get("repeat") or it.get("void"))]
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
+def test_every_client_moves_to_its_next_node_and_no_order_is_lost_doubled_or_out_of_turn(fault):
+    """A program must also end beside the frozen node (187.5)."""
+    with firm(max_orders_per_s=2000) as venue:
+        readers = [kind(venue, prefixes) for kind in CLIENTS for prefixes in ((), ("BTC", "XRP"))]
+        subscribers = [it.subscriber(both(venue, 0, 2), resume_every=600) for it in readers]
+        tapes = [it.tape(both(venue, 0, 2), start=0) for it in readers]
+        writers = [kind(venue).writer(both(venue)) for kind in CLIENTS]
+        texts = {
+            w.name: [f"{'BTC' if it % 3 else 'ETH'} {w.name} {it}" for it in range(2000)] for w in writers
+        }
+        at_once(subscribers, lambda it: it.next("live")), at_once(tapes, lambda it: it.next("block"))
+
+        at_once(writers, lambda it: it.send(*texts[it.name][:1000]))
+        at_once(writers, lambda it: it.outcomes(1000 if fault == signal.SIGKILL else 1))
+        # Some have been shown and are not yet on the tape, so the writers send them again.
+        at_once(writers, lambda it: it.send(*texts[it.name][1000:1500]))
+        if fault == signal.SIGKILL:
+            subscribers[0].until(lambda it: it.get("text", "").endswith(" 1100"))
+        venue.processes[0].send_signal(fault)
+        at_once(writers, lambda it: (it.send(*texts[it.name][1500:]), it.outcomes(2000 - len(it.told))))
+        with Publisher([venue.unix(0), venue.unix(1)]) as publisher:
+            publisher.wait_ready(PATIENCE_S), publisher.publish(b"BTC end", timeout_s=60)
+        at_once(subscribers, lambda it: it.next("order", text="BTC end"))
+        at_once(tapes, lambda it: it.until(lambda block: "BTC end" in texts_in(block["orders"])))
+        at_once(writers + subscribers + tapes, lambda it: it.finish())
+
+        venue.processes[0].send_signal(signal.SIGCONT)
+        if fault == signal.SIGKILL:
+            venue.kill(0), venue.start(0)
+        returned = blocks_so_far(venue, 0)
+        blocks = blocks_so_far(venue, 3)
+    assert blocks[: len(returned)] == returned
+    for writer in writers:
+        counted = [it for it in written(blocks, writer.name) if not it.void]
+        assert [it.data.decode() for it in counted] == texts[writer.name], writer.name
+        assert [(int(it["id"], 16), it["sequence"]) for it in writer.told] == [
+            (it.id, it.sequence) for it in counted
+        ]
+        assert (counted[0].publisher, counted[-1].publisher) == (venue.ids[0], venue.ids[1]), writer.name
+    for reader in subscribers + tapes:
+        shown = texts_in(order for it in reader.told for order in it.get("orders", [it]))
+        for name, own in texts.items():
+            wanted = [it for it in own if it.startswith(reader.prefixes or "")]
+            assert [it for it in shown if f" {name} " in it] == wanted, reader.name
+
+
+def test_a_name_has_one_writer_and_a_standby_takes_over_once_that_has_died():
+    with firm() as venue:
+
+        def follow(client):
+            confirm(old := client.writer(0), "old")
+            standby = client.writer(1, standby=True)
+            standby.send("standby")
+            confirm(old, "still")
+            confirm(new := client.writer(1, lease_s=5), "new")
+            old.send("fenced")
+            new.kill()
+            assert standby.outcomes(1)[0]["type"] == "confirmed"
+            # The command may have ended before it read that line.
+            old.finish(), (complaint := old.complaint())
+            assert [it["type"] for it in old.told[2:]] == ["fenced"] or "fenced" in complaint
+
+        names = at_once([it(venue) for it in CLIENTS], follow)
+        blocks = blocks_so_far(venue, 2)
+    for name in names:
+        assert [it.data for it in written(blocks, name) if not it.void] == [
+            b"old",
+            b"still",
+            b"new",
+            b"standby",
+        ]
+
+
+def test_nodes_of_two_firms_are_refused_at_once():
+    with firm() as venue:
+        writers = [kind(venue).writer(both(venue, 0, 2)) for kind in CLIENTS]
+        assert all("not one firm's" in it for it in at_once(writers, lambda it: it.complaint()).values())
+
+
+def test_a_quote_has_its_whole_life_though_heartbeats_have_waited_for_its_program():
+    """24.3, 29.2 and 187.3."""
+    with Venue(1) as venue:
+
+        def quote(writer):
+            confirm(writer, "first")
+            time.sleep(1)
+            for _ in range(6):
+                pause(writer.process), time.sleep(0.6), resume(writer.process), time.sleep(0.02)
+                confirm(writer, time.time_ns())
+
+        names = at_once([kind(venue).writer(0, expires_in_s=20) for kind in CLIENTS], quote)
+        blocks = blocks_so_far(venue, 0)
+    lives_s = {
+        name: [(it.expires_ns - int(it.data)) / 1e9 for it in written(blocks, name)[1:]] for name in names
+    }
+    assert all(min(it) > 19.9 for it in lives_s.values()), lives_s
+
+
+def test_a_lease_lasts_while_its_program_reads_a_backlog():
+    """187.2. The backlog takes over two leases to read."""
+    with Venue(1) as venue, Publisher(venue.unix(0)) as publisher:
+        [publisher.submit(b"buy", timeout_s=60) for _ in range(7000)][-1].confirmed()
+
+        def read(client):
+            program = client.subscriber(0, beside={"name": client.name, "lease_s": 3, "standby": False})
+            program.next("live")
+            assert program.outcomes(1)[0]["type"] == "confirmed"
+
+        at_once([kind(venue) for kind in LIBRARIES], read)
+
+
+def test_a_far_writer_gets_through_again_after_its_node_has_paused():
+    """79.8 and 184.6."""
+    with Venue(1) as venue, Way(venue.tcp(0), 0.2) as far:
+        writers = [kind(venue).writer([far.address], standby=True, timeout_s=2) for kind in CLIENTS]
+
+        def feed():
+            while any(it.process.poll() is None for it in writers):
+                [it.send(time.monotonic()) for it in writers], sent.append(None), time.sleep(0.01)
+
+        sent = []
+        thread(feed)
+        at_once(writers, lambda it: it.next("confirmed"))
+        pause(venue.processes[0]), time.sleep(3), resume(venue.processes[0])
+        later = len(sent) + 200
+        at_once(
+            writers, lambda it: it.until(lambda told: len(it.told) > later and told["type"] == "confirmed")
+        )
+
+
+def test_a_writer_over_its_rate_does_not_spend_it_on_repeats():
+    """184.8. The hold keeps many accepted orders from the tape, as a long way would."""
+    venue = Venue(1)
+    file = venue.directory / "venue.toml"
+    file.write_text(file.read_text().replace("[rules]", "[tape]\nhold_ms = 500\n\n[rules]"))
+    for name in "all", *(it.__name__ for it in CLIENTS):
+        venue.run(f"token add {name} --scope read,publish --rate 200 --config 0.toml")
+    with venue.asking("all"):
+        writers = [kind(venue).as_(kind.__name__).writer(0) for kind in CLIENTS]
+        names = at_once(writers, lambda it: confirm(it, *range(1000)))
+        blocks = blocks_so_far(venue, 0, "all")
+    repeats = {name: sum(it.void is Void.REPEAT for it in written(blocks, name)) for name in names}
+    assert max(repeats.values()) < 200, repeats
+
+
+def test_a_busy_writer_keeps_its_lease_while_the_tape_waits():
+    """184.7."""
+    venue = Venue(3)
+    venue.run("venue clerks node-2")
+    with venue:
+        writers = [kind(venue).writer(0, lease_s=3) for kind in CLIENTS]
+        at_once(writers, lambda it: confirm(it, "first"))
+        pause(venue.processes[2])
+        at_once(writers, lambda it: it.send(*range(5000)))
+        time.sleep(4), resume(venue.processes[2])
+        told = at_once(writers, lambda it: Counter(outcome["type"] for outcome in it.outcomes(5000)))
+    assert told == dict.fromkeys(told, Counter(confirmed=5000))
+
+
+def test_a_client_gives_up_once_every_node_has_withdrawn_its_token():
+    """60.6 and 184.9."""
+    venue = firm()
+    for name in "first", "spare":
+        venue.run(f"token add {name} --scope read,publish --writers maker --config 0.toml")
+    config = (venue.directory / "0.toml").read_text().replace(venue.tcp(0), venue.tcp(1))
+    for own in '0.key"', '0.sock"', '"0"':
+        config = config.replace(own, own.replace("0", "1"))
+    (venue.directory / "1.toml").write_text(config)
+    with venue.asking("first"), Tape(venue.unix(2)) as tape:
+        confirm(CLIENTS[0](venue).as_("first").writer(0, "maker"), "first")
+        clients = [kind(venue).as_("spare") for kind in CLIENTS]
+        standbys = [it.writer(both(venue), "maker", standby=True) for it in clients]
+        readers = [start(both(venue)) for it in clients for start in (it.subscriber, it.tape)]
+        at_once(readers, lambda it: it.until(bool))
+        openings = set()
+        while len(openings) < len(standbys):
+            openings |= {it.id for it in next(iter(tape)).orders if getattr(it.writer, "standby", False)}
+        for node in 0, 1:
+            (
+                venue.run(f"token remove spare --config {node}.toml"),
+                venue.processes[node].send_signal(signal.SIGHUP),
+            )
+        for program in standbys + readers:
+            complaint = program.complaint()
+            assert re.search("unauthorized|credential", complaint), program.name
