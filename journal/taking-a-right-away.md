@@ -24,11 +24,36 @@ The submitting node and each clerk now tell every clerk, so no clerk waits for a
 
 An admission of 1,000 with a revocation behind it reached three clerks of four on real daemons in 3, 7, 9, 9 and 10 s. The fourth was the revoked one. The machine had 32 cores, and a load of about 110 in the first run, and of over 800 in the last three, which ran at once. So we have not shown the aim of 5 s on quiet cores, and did not trace the slower runs. The simulated spread meets it with 4 and 7 clerks, and takes no account of processor time or of the limit on what a node serves. Before, no clerk had either roster after 45 s.
 
-**What is left.** A roster must still arrive before the one that follows it. [193.5](bugs/193.5-an-admission-in-transit-holds-up-a-revocation.md) has what that costs with many clerks.
-
 My first change to the letters sent one offer in three to a clerk. Every member that was ever admitted makes offers for good, so 4,000 would have spent four clerks' whole budget of letters. A node now writes to the clerks only until some peer is known to hold its newest roster.
 
 The simulated spread had a flaw of its own: a node with news asks to be woken at time zero, and the test's clock went back to that. One seed showed 0 ns.
+
+## Many clerks
+
+A roster must arrive before the one that follows it, and 31 clerks shared the submitting node's ration of 0.8 MB/s ([193.5](bugs/193.5-an-admission-in-transit-holds-up-a-revocation.md)).
+
+| Option | Verdict |
+|---|---|
+| Heed a signed revocation before the admission has come | It would not depend on the size. But replaced signers could silence any member, since a roster that does not attach cannot be polled. |
+| A different part to each clerk, which they swap | It needs a hash for each piece, or one false clerk spoils every copy. The largest roster would still take 5 s at the ration. |
+| A larger ration for clerks | Ten false clerks could draw it from every node, for good. |
+| Pack the roster | By arithmetic, 31 copies of 3,000 admissions still take 5 s at the ration. |
+| Grant each clerk a new roster beside the ration | The largest is 130 MB for 31 clerks, which is 10 s of a link of 100 Mbit/s. |
+| **Both of the last two** | A grant is for twice the roster's packed size, and all grants leave at 6 MB/s together. |
+
+No wire is new. A `Want` ends in one more byte, which release 0.5.0 passes over, and what is packed is known by its first bytes. One piece can unpack to 4 MiB, so it needs its sender's turn, and letters are never packed.
+
+These are simulated, with 31 clerks 200 to 300 ms of round trip from the submitting node, links of 100 Mbit/s, the ration and 1% of loss. They leave out processor time, and up to 0.5 s until a node puts a roster in force.
+
+| The admission ahead | The last clerk has the revocation after |
+|---|---:|
+| 800 members, which are not packed | 1.3 s |
+| 3,000 members | 1.8 s |
+| 3,960 members, each with eight anchors, which is the largest | 3.9 s |
+
+**What it costs.** After a new roster, the submitting node or a clerk may send 6 MB/s for a few seconds. A false member can make a node unpack and parse 4 MiB about twice a second, on the thread of its chores.
+
+**What is left, by reading.** Colluders who offer large false rosters can fill a clerk's queue of turns, and use up the ration with which it takes pieces. Each further large roster ahead costs another fetch and poll.
 
 ## A half-signed change
 

@@ -27,7 +27,7 @@ pub use approval::Approval;
 pub use chain::{Chain, History, MAX_AMENDMENT_BYTES, Refusal};
 pub use change::{Change, Signers};
 pub use difference::{differing_member, differing_terms};
-pub use gossip::{Contact, Gossip, Handovers, Letters, has_rosters_question, is_letter};
+pub use gossip::{Contact, Gossip, Handovers, Letters, has_rosters_question, is_granted, is_letter};
 pub use listing::{ListedAnchor, Listing, typed_date};
 pub use rotation::Rotation;
 pub use signature::{Digest, Key};

@@ -28,10 +28,12 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.anti_entropy.rosters.signed = number;
     }
 
-    /// Most notes are answers, so each is charged to the peer that it goes to.
-    pub fn send_roster_note(&mut self, now: Instant, to: NodeId, note: &[u8]) {
+    /// Most notes are answers, so each is charged to the peer that it goes to, unless it `is_granted`.
+    pub fn send_roster_note(&mut self, now: Instant, to: NodeId, note: &[u8], is_granted: bool) {
         if self.context.is_up(to) {
-            self.charge(now, to, cost::of_roster_note(note));
+            if !is_granted {
+                self.charge(now, to, cost::of_roster_note(note));
+            }
             self.context.send(to, &Frame::Roster { note });
         } else {
             self.fleet.send_roster_note(now, self.context.me, to, note);

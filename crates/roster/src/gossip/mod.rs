@@ -2,6 +2,7 @@
 //! besides, and fetches what they have more. No peer is believed: the chain checks all that comes, and a poll of
 //! the members checks that it is the venue's own.
 
+mod grants;
 mod handovers;
 mod letters;
 mod opening;
@@ -18,10 +19,11 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
+use self::grants::Grants;
 pub use self::handovers::Handovers;
 pub use self::letters::{Contact, Letters, is_letter};
 use self::poll::{Poll, Sample};
-use self::transfer::{Fetch, HANDOVERS, Shelf, WINDOWS_AT_ONCE};
+use self::transfer::{Fetch, HANDOVERS, Shelf, WINDOWS_AT_ONCE, Window};
 use self::turns::Turns;
 use crate::amendment::Amendment;
 use crate::chain::{Chain, Refusal};
@@ -38,6 +40,8 @@ const NEWS_EVERY: Duration = Duration::from_millis(100);
 /// Longer than any round trip. A question that has no answer by then is asked again.
 const PATIENCE: Duration = Duration::from_millis(700);
 const MOST_LARGE_FETCHES: usize = 4;
+/// A byte that may follow a note. A node that does not know it passes it over.
+const MARK: u8 = 1;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Tip {
@@ -51,11 +55,12 @@ enum Note<'a> {
         tip: Tip,
         is_answer: bool,
     },
-    /// For as many amendments as fit, from the number `first` on.
+    /// For as many amendments as fit, from the number `first` on. If it is marked, a large one comes packed.
     Want {
         first: u32,
         offset: u32,
     },
+    /// If it is marked, a grant pays for it.
     Piece {
         first: u32,
         offset: u32,
@@ -77,6 +82,11 @@ pub fn has_rosters_question() -> Vec<u8> {
     encode(&Note::Ask { number: 0 })
 }
 
+/// Whether a note from [`Gossip::poll_note`] is limited and paced already, and so is not to be charged to its peer.
+pub fn is_granted(note: &[u8]) -> bool {
+    matches!(postcard::take_from_bytes(note), Ok((Note::Piece { .. }, [MARK])))
+}
+
 /// What is being fetched from one peer.
 struct Walk {
     fetch: Fetch,
@@ -90,6 +100,7 @@ struct Walk {
 pub struct Gossip {
     chain: Chain,
     shelf: Shelf,
+    grants: Grants,
     peers: Vec<NodeId>,
     rng: ChaCha8Rng,
     /// A peer has one fetch or one poll at most, so a peer that stalls holds up no other.
@@ -115,7 +126,7 @@ pub struct Gossip {
     next_round: Instant,
     told_news: Option<Instant>,
     has_news: bool,
-    is_source_of_news: bool,
+    tells_every_clerk: bool,
     notes: VecDeque<(NodeId, Vec<u8>)>,
 }
 
@@ -125,6 +136,7 @@ impl Gossip {
         shelf.stock(&chain);
         Self {
             shelf,
+            grants: Grants::default(),
             peers: chain.terms().ids().collect(),
             rng: ChaCha8Rng::from_seed(seed),
             chain,
@@ -146,7 +158,7 @@ impl Gossip {
             next_round: now,
             told_news: None,
             has_news: false,
-            is_source_of_news: false,
+            tells_every_clerk: false,
             notes: VecDeque::new(),
         }
     }
@@ -185,13 +197,10 @@ impl Gossip {
 
     /// For amendments that need no poll, such as those in the node's own venue file. What came before a refusal stands.
     pub fn adopt(&mut self, amendments: &[Amendment]) -> Result<(), Refusal> {
-        let before = self.chain.number();
-        let outcome = self.extend(amendments);
-        self.is_source_of_news |= self.chain.number() > before && self.me.is_some();
-        outcome
+        self.extend(amendments, self.me.is_some())
     }
 
-    fn extend(&mut self, amendments: &[Amendment]) -> Result<(), Refusal> {
+    fn extend(&mut self, amendments: &[Amendment], is_source: bool) -> Result<(), Refusal> {
         let before = self.chain.number();
         let outcome = self.chain.extend(amendments);
         let number = self.chain.number();
@@ -205,59 +214,75 @@ impl Gossip {
             self.fetches.retain(|_, walk| !(before + 1..=number).contains(&walk.fetch.first));
             self.turns = Turns::default();
             self.has_news = true;
+            if is_source || self.is_clerk() {
+                self.tells_every_clerk = true;
+                self.grants.add(self.all_clerks(), self.shelf.windows_from(before + 1));
+            }
         }
         outcome
     }
 
     pub fn handle_note(&mut self, now: Instant, from: NodeId, note: &[u8]) -> Result<(), Refusal> {
-        match postcard::from_bytes(note) {
-            Ok(Note::Have { tip, .. }) if tip == self.tip_up_to(u32::MAX) => {
+        let Ok((note, rest)) = postcard::take_from_bytes(note) else { return Ok(()) };
+        match note {
+            Note::Have { tip, .. } if tip == self.tip_up_to(u32::MAX) => {
                 // A post writes under an id that is no member's, and passes rosters to nobody.
                 self.passed_on =
                     if self.chain.terms().has_member(from) { tip.number } else { self.passed_on };
             }
-            Ok(Note::Have { tip, is_answer }) => {
+            Note::Have { tip, is_answer } => {
                 self.fetch(now, from, tip);
                 if !is_answer {
                     self.tell(from, true);
                 }
             }
-            Ok(Note::Want { first, offset }) => {
-                self.notes.extend(self.shelf.serve(first, offset).map(|piece| (from, encode(&piece))));
+            Note::Want { first, offset } => {
+                let window = Window { first, offset, may_be_packed: rest == [MARK] };
+                if first != HANDOVERS && self.grants.take(from, window) {
+                    self.serve_grants(now);
+                } else {
+                    self.notes.extend(self.shelf.serve(window).map(|piece| (from, encode(&piece))));
+                }
             }
-            Ok(Note::Piece { first: HANDOVERS, offset, total, bytes }) => {
+            Note::Piece { first: HANDOVERS, offset, total, bytes } => {
                 self.handle_handovers(now, from, (HANDOVERS, offset, total), bytes);
             }
-            Ok(Note::Piece { first, offset, total, bytes }) => {
+            Note::Piece { first, offset, total, bytes } => {
                 return self.handle_piece(now, from, (first, offset, total), bytes);
             }
-            Ok(Note::Ask { number }) => {
+            Note::Ask { number } => {
                 self.send(from, &Note::Held { asked: number, tip: self.tip_up_to(number) })
             }
-            Ok(Note::Held { asked, tip }) => {
+            Note::Held { asked, tip } => {
                 let about = self.polls.values_mut().filter(|poll| poll.tip().number == asked);
                 about.for_each(|poll| poll.count(from, tip, &self.chain));
                 return self.close_polls(now);
             }
-            _ => {}
         }
         Ok(())
+    }
+
+    fn serve_grants(&mut self, now: Instant) {
+        if let Some((clerk, window)) = self.grants.poll(now) {
+            self.notes.extend(self.shelf.serve(window).map(|piece| (clerk, marked(&piece))));
+        }
     }
 
     pub fn timeout(&self) -> Instant {
         let news = self.has_news.then(|| self.told_news.map_or(Instant::ZERO, |at| at + NEWS_EVERY));
         let (fetches, polls) =
             (self.fetches.values().map(|it| it.fetch.due), self.polls.values().map(|it| it.due));
-        fetches.chain(polls).chain(news).fold(self.next_round, Instant::min)
+        fetches.chain(polls).chain(news).chain(self.grants.due()).fold(self.next_round, Instant::min)
     }
 
     pub fn handle_timeout(&mut self, now: Instant) -> Result<(), Refusal> {
+        self.serve_grants(now);
         let tells_news = self.has_news && self.told_news.is_none_or(|at| now >= at + NEWS_EVERY);
         if tells_news || now >= self.next_round {
             self.next_round = now + ROUND;
             let all = self.all_clerks();
             let (members, clerks) = match tells_news {
-                true if self.is_source_of_news || self.is_clerk() => (FAN_OUT, all.len()),
+                true if self.tells_every_clerk => (FAN_OUT, all.len()),
                 true => (FAN_OUT, CLERKS_TOLD),
                 false if self.rng.random_ratio(1, CLERKS_TOLD as u32) => (0, 1),
                 false => (1, 0),
@@ -273,7 +298,7 @@ impl Gossip {
             self.seek_handovers(now);
         }
         if tells_news {
-            (self.has_news, self.is_source_of_news, self.told_news) = (false, false, Some(now));
+            (self.has_news, self.tells_every_clerk, self.told_news) = (false, false, Some(now));
             self.peers = self.chain.terms().ids().collect();
         }
         let is_over = |Walk { fetch, before, .. }: &Walk| {
@@ -283,7 +308,7 @@ impl Gossip {
         let settled = ended.into_iter().map(|(peer, walk)| self.end_walk(now, peer, walk, Vec::new()));
         let outcome = settled.fold(Ok(()), Result::and);
         for (&peer, Walk { fetch, .. }) in self.fetches.iter_mut().filter(|it| now >= it.1.fetch.due) {
-            self.notes.extend(fetch.ask(now, WINDOWS_AT_ONCE).iter().map(|want| (peer, encode(want))));
+            self.notes.extend(fetch.ask(now, WINDOWS_AT_ONCE).into_iter().map(|want| (peer, want)));
         }
         for poll in self.polls.values_mut().filter(|poll| now >= poll.due) {
             self.notes.extend(poll.ask(now));
@@ -317,7 +342,7 @@ impl Gossip {
 
     fn handle_handovers(&mut self, now: Instant, from: NodeId, place: (u32, u32, u32), bytes: &[u8]) {
         let Some((_, mut fetch)) = self.seeking.take_if(|it| it.0 == from) else { return };
-        fetch.take(place, bytes);
+        fetch.take(now, place, bytes);
         if let Some(whole) = fetch.whole() {
             return self.shelf.handovers.merge(&Handovers::decode(whole), &self.chain);
         }
@@ -354,7 +379,7 @@ impl Gossip {
     }
 
     fn ask(&mut self, now: Instant, peer: NodeId, fetch: &mut Fetch) {
-        self.notes.extend(fetch.ask(now, WINDOWS_AT_ONCE).iter().map(|want| (peer, encode(want))));
+        self.notes.extend(fetch.ask(now, WINDOWS_AT_ONCE).into_iter().map(|want| (peer, want)));
     }
 
     /// A roster whose number this node has is fetched too if it differs, since it may prove a fork.
@@ -365,7 +390,7 @@ impl Gossip {
             && !self.has(theirs)
             && self.polls.values().all(|it| it.tip() != theirs)
         {
-            let fetch = Fetch::new(now, theirs.number.min(self.chain.number() + 1));
+            let fetch = Fetch::packed(now, theirs.number.min(self.chain.number() + 1));
             self.begin_walk(now, peer, Walk { fetch, last: theirs.number, before: None });
         }
     }
@@ -384,7 +409,7 @@ impl Gossip {
     ) -> Result<(), Refusal> {
         let Some(mut walk) = self.fetches.remove(&from) else { return Ok(()) };
         let was_large = walk.fetch.is_large();
-        walk.fetch.take(place, bytes);
+        walk.fetch.take(now, place, bytes);
         if walk.fetch.is_large() && !was_large && (walk.before.is_some() || !self.make_room(now, from)) {
             return self.end_walk(now, from, walk, Vec::new());
         }
@@ -396,8 +421,12 @@ impl Gossip {
             return Ok(());
         };
         match &amendments[..] {
-            [large] if was_large && large.number < walk.last && self.chain.endorsers(large).is_ok() => {
-                let fetch = Fetch::new(now, large.number + 1);
+            [large]
+                if walk.fetch.is_large()
+                    && large.number < walk.last
+                    && self.chain.endorsers(large).is_ok() =>
+            {
+                let fetch = Fetch::packed(now, large.number + 1);
                 let before = Some((walk.fetch.first, amendments));
                 self.begin_walk(now, from, Walk { fetch, before, ..walk });
                 Ok(())
@@ -441,7 +470,7 @@ impl Gossip {
         let endorsed = self.chain.endorsers(next);
         if matches!(endorsed, Err(Refusal::Detached { .. })) && first > 1 {
             // The chains part at an earlier roster, and only that one can prove it.
-            self.begin_walk(now, from, Walk { fetch: Fetch::new(now, first - 1), last: 0, before: None });
+            self.begin_walk(now, from, Walk { fetch: Fetch::packed(now, first - 1), last: 0, before: None });
         }
         endorsed?;
         if self.trusts_peers {
@@ -472,7 +501,7 @@ impl Gossip {
     }
 
     fn adopt_from(&mut self, peer: NodeId, amendments: &[Amendment]) -> Result<(), Refusal> {
-        self.extend(amendments)?;
+        self.extend(amendments, false)?;
         // Its answer shows whether it has more.
         self.tell(peer, false);
         Ok(())
@@ -481,4 +510,8 @@ impl Gossip {
 
 fn encode(note: &Note<'_>) -> Vec<u8> {
     postcard::to_allocvec(note).expect("a note is plain data")
+}
+
+fn marked(note: &Note<'_>) -> Vec<u8> {
+    [encode(note), vec![MARK]].concat()
 }

@@ -1,10 +1,10 @@
-//! Amendments on their way between two nodes, as pieces of JSON.
+//! Amendments on their way between two nodes, as pieces of JSON, which for a large one is packed with Zstandard.
 
 use std::collections::BTreeMap;
 
 use evencast_types::Instant;
 
-use super::{Handovers, Note, PATIENCE};
+use super::{Handovers, Note, PATIENCE, encode, marked};
 use crate::amendment::Amendment;
 use crate::chain::{Chain, MAX_AMENDMENT_BYTES};
 
@@ -18,6 +18,16 @@ const USUAL_BYTES: usize = 128 << 10;
 const TRIES: u8 = 3;
 /// No amendment has this number, so a fetch from it brings the handovers.
 pub(super) const HANDOVERS: u32 = 0;
+/// What is packed begins with this, and no JSON does.
+const PACKED: [u8; 4] = zstd::zstd_safe::MAGICNUMBER.to_le_bytes();
+
+/// What one `Want` asks for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Window {
+    pub first: u32,
+    pub offset: u32,
+    pub may_be_packed: bool,
+}
 
 /// Every amendment, encoded once. So answering a `Want` costs only the pieces that are sent, and the asker is
 /// charged for each of those.
@@ -26,20 +36,41 @@ pub(super) struct Shelf {
     text: Vec<u8>,
     /// Where each amendment ends.
     ends: Vec<usize>,
+    /// The large amendments, by number.
+    packed: BTreeMap<u32, Vec<u8>>,
     pub handovers: Handovers,
 }
 
 impl Shelf {
     pub fn stock(&mut self, chain: &Chain) {
         for amendment in &chain.amendments()[self.ends.len()..] {
-            self.text.extend(amendment.to_json());
+            let json = amendment.to_json();
+            if json.len() > USUAL_BYTES
+                && let Ok(packed) = zstd::bulk::compress(&json, zstd::DEFAULT_COMPRESSION_LEVEL)
+            {
+                self.packed.insert(amendment.number, packed);
+            }
+            self.text.extend(json);
             self.ends.push(self.text.len());
         }
     }
 
-    pub fn serve(&self, first: u32, offset: u32) -> impl Iterator<Item = Note<'_>> {
-        let all =
-            if first == HANDOVERS { self.handovers.encoded() } else { self.from(first).unwrap_or_default() };
+    /// How many windows it takes to fetch the amendments from `first` on, at most.
+    pub fn windows_from(&self, first: u32) -> usize {
+        let plain_bytes = |number: u32| {
+            let end = |number: u32| (number as usize).checked_sub(1).map_or(0, |it| self.ends[it]);
+            end(number) - end(number - 1)
+        };
+        let bytes = |number| self.packed.get(&number).map_or_else(|| plain_bytes(number), Vec::len);
+        (first..=self.ends.len() as u32).map(|number| bytes(number).div_ceil(WINDOW_BYTES)).sum()
+    }
+
+    pub fn serve(&self, Window { first, offset, may_be_packed }: Window) -> impl Iterator<Item = Note<'_>> {
+        let all = match self.packed.get(&first) {
+            Some(packed) if may_be_packed => packed,
+            _ if first == HANDOVERS => self.handovers.encoded(),
+            _ => self.from(first).unwrap_or_default(),
+        };
         let pieces = all.get(offset as usize..).unwrap_or_default().chunks(PIECE_BYTES).take(PIECES_PER_WANT);
         let (total, offsets) = (all.len() as u32, (offset..=u32::MAX).step_by(PIECE_BYTES));
         pieces.zip(offsets).map(move |(bytes, offset)| Note::Piece { first, offset, total, bytes })
@@ -55,6 +86,7 @@ impl Shelf {
 
 pub(super) struct Fetch {
     pub first: u32,
+    may_be_packed: bool,
     bytes: Vec<u8>,
     /// By offset, the pieces that have come after a hole, each with the total that it gave.
     ahead: BTreeMap<usize, (usize, Vec<u8>)>,
@@ -70,16 +102,22 @@ pub(super) struct Fetch {
 
 impl Fetch {
     pub fn new(now: Instant, first: u32) -> Self {
-        let (bytes, ahead, total, tries, asked_to, is_answered) = Default::default();
-        Self { first, bytes, ahead, total, tries, began: now, due: now, asked_to, is_answered }
+        let (may_be_packed, bytes, ahead, total, tries, asked_to, is_answered) = Default::default();
+        Self { first, may_be_packed, bytes, ahead, total, tries, began: now, due: now, asked_to, is_answered }
+    }
+
+    /// One piece can unpack to the largest amendment, so its sender must wait for a turn if it [`is_large`](Self::is_large).
+    pub fn packed(now: Instant, first: u32) -> Self {
+        Self { may_be_packed: true, ..Self::new(now, first) }
     }
 
     /// Asks for what it lacks, in up to so many windows. The first answer must say how much there is.
-    pub fn ask(&mut self, now: Instant, windows: usize) -> Vec<Note<'static>> {
+    pub fn ask(&mut self, now: Instant, windows: usize) -> Vec<Vec<u8>> {
         (self.tries, self.due, self.is_answered) = (self.tries + 1, now + PATIENCE, false);
         let (mut offset, mut wants) = (self.bytes.len(), Vec::new());
         while wants.is_empty() || wants.len() < windows && offset < self.total.unwrap_or(0) {
-            wants.push(Note::Want { first: self.first, offset: offset as u32 });
+            let want = Note::Want { first: self.first, offset: offset as u32 };
+            wants.push(if self.may_be_packed { marked(&want) } else { encode(&want) });
             offset += WINDOW_BYTES;
             self.asked_to = offset;
             while self.ahead.contains_key(&offset) {
@@ -89,7 +127,7 @@ impl Fetch {
         wants
     }
 
-    pub fn take(&mut self, (first, offset, total): (u32, u32, u32), bytes: &[u8]) {
+    pub fn take(&mut self, now: Instant, (first, offset, total): (u32, u32, u32), bytes: &[u8]) {
         let (offset, total) = (offset as usize, total as usize);
         let fits = first == self.first
             && offset < self.asked_to
@@ -101,7 +139,7 @@ impl Fetch {
         }
         self.is_answered |= offset + bytes.len() >= total.min(self.asked_to);
         if offset >= self.bytes.len() && self.ahead.insert(offset, (total, bytes.into())).is_none() {
-            (self.total, self.tries) = (self.total.max(Some(total)), 0);
+            (self.total, self.tries, self.due) = (self.total.max(Some(total)), 0, now + PATIENCE);
         }
         while self.whole().is_none()
             && let Some((total, piece)) = self.ahead.remove(&self.bytes.len())
@@ -118,7 +156,15 @@ impl Fetch {
     }
 
     pub fn amendments(&self) -> Option<Vec<Amendment>> {
-        Some(serde_json::Deserializer::from_slice(self.whole()?).into_iter().map_while(Result::ok).collect())
+        let whole = self.whole()?;
+        let unpack = || zstd::bulk::decompress(whole, MAX_AMENDMENT_BYTES).unwrap_or_default();
+        let unpacked = self.is_packed().then(unpack);
+        let json = unpacked.as_deref().unwrap_or(whole);
+        Some(serde_json::Deserializer::from_slice(json).into_iter().map_while(Result::ok).collect())
+    }
+
+    fn is_packed(&self) -> bool {
+        self.may_be_packed && self.bytes.starts_with(&PACKED)
     }
 
     /// The last question has been answered, and with something new.
@@ -131,7 +177,7 @@ impl Fetch {
     }
 
     pub fn is_large(&self) -> bool {
-        self.total.is_some_and(|total| total > USUAL_BYTES)
+        self.is_packed() || self.total.is_some_and(|total| total > USUAL_BYTES)
     }
 
     pub fn bytes_per_s(&self, now: Instant) -> u64 {
