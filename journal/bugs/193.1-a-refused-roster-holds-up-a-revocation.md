@@ -16,6 +16,6 @@ It showed in 3 of 3 runs. Both controls passed, with a `reseed` in place of the 
 | Every signature needs a node | A signer's key belongs off the node's host. It was not built. |
 | **The first signature needs a node, or `--reviewed-at-node`** | One signer has one more step, and only for these rosters. |
 
-A signer who passes that option untruly can still bind the others. By reading, so can signers of a switch of wire for which too few members are ready, as in release 0.5.0: only `review` and `submit` check that.
+A signer who passes that option untruly can still bind the others. A switch of wire for which too few members were ready did the same, which is [200.1](200.1-a-refused-switch-of-wire-holds-up-a-revocation.md).
 
 **The tests** are `a_change_that_submit_may_refuse_holds_up_no_revocation` and `a_removal_that_submit_may_refuse_holds_up_no_revocation`, in tests/operate/urgent.rs. The script that showed it passed once after the fix, as did its control.

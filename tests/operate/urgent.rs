@@ -110,6 +110,20 @@ fn a_switch_of_wire_that_submit_may_refuse_holds_up_no_revocation() {
     assert!(sign_and_submit(&venue, "proposal.toml").contains("roster 4"));
 }
 
+/// 200.1.
+#[test]
+fn members_that_stop_after_the_first_signature_do_not_hold_up_a_switch_of_wire() {
+    let mut venue = switching_at_a_block();
+    venue.start("a");
+    venue.ok("venue wire 5 --at-block 9900000");
+    sign(&venue, "proposal.toml", &["s1", "s2", "s3"]);
+    let review = || venue.fails("venue review --no-probes --config a.toml");
+    wait_until(|| review().contains("only 1 of the 3 clerks are ready"));
+    venue.ok("venue sign --key s1.key --reviewed-at-node");
+    venue.ok("venue sign --key s2.key");
+    assert!(venue.ok("venue submit --config a.toml").contains("roster 4"));
+}
+
 #[test]
 fn a_revocation_does_not_carry_a_removal_that_nobody_signed() {
     let venue = founded();

@@ -50,10 +50,17 @@ pub fn check(
             (Objection::Unknown(_), Step::Draft) | (Objection::UnlessGone(_), _) => {}
         }
     }
+    let has_one_signer = chain.terms().signers().threshold == 1;
     match step {
         Step::Draft => Ok(()),
         // An only signer knows that nobody else holds what it has signed, and can sign another roster `--instead`.
-        Step::Signature if node.is_none() && chain.terms().signers().threshold == 1 => Ok(()),
-        _ => wire_switch::check_members_can_follow(node, &now, &next),
+        Step::Signature if node.is_none() && has_one_signer => Ok(()),
+        // Members that have stopped since the first signature must not keep its number from a revocation.
+        _ => wire_switch::check_members_can_follow(
+            node,
+            step == Step::Enactment && !has_one_signer,
+            &now,
+            &next,
+        ),
     }
 }

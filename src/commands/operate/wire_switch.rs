@@ -74,8 +74,10 @@ fn blocks_at(node: Option<&NodeConfig>, roster: &Roster) -> Option<u64> {
 }
 
 /// Fails if `next` would leave too few members or clerks running. Otherwise it names those that would stop, if any would.
+/// A member that is down counts as ready only if the switch `was_checked` before.
 pub fn check_members_can_follow(
     node: Option<&NodeConfig>,
+    was_checked: bool,
     now: &Roster,
     next: &Roster,
 ) -> anyhow::Result<()> {
@@ -101,9 +103,11 @@ pub fn check_members_can_follow(
         "these members are down or do not speak wire {wire}, and would stop until they do: {}",
         names.join(", ")
     ));
+    let running: BTreeSet<_> = releases.iter().map(|it| it.0).collect();
+    let counts = |id: &&NodeId| ready.contains(id) || was_checked && !running.contains(id);
     // The clerks in office must hand over to the new ones.
     for (ids, who) in [(now.clerks(), "clerks"), (next.clerks(), "clerks"), (next.ids(), "members")] {
-        let (count, needed) = (ids.iter().filter(|id| ready.contains(id)).count(), quorum_of(ids.len()));
+        let (count, needed) = (ids.iter().filter(counts).count(), quorum_of(ids.len()));
         ensure!(
             count >= needed,
             "only {count} of the {} {who} are ready for wire {wire}, and the venue needs {needed}; {warning}",
