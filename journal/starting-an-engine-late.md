@@ -21,11 +21,23 @@ Archives had never passed later rosters to their API, which needed none until no
 | Engines upload snapshots to an archive | It needs quotas, and a write on the API's thread |
 | **An attestation is an order, and an engine beside the archive keeps the files** | Chosen |
 
-The reader searches the tape backwards in doubling stretches, with a prefix that the node applies. So its work depends on the time since the last snapshot, and not on the tape's age. It counts the clerks of the newest roster, since a former clerk's key may be in other hands. If two states at one block each have over a third, honest engines differ, and it takes neither.
+The reader searches the tape backwards in doubling stretches, with a prefix that the node applies. So its work depends on the time since the last snapshot, and not on the tape's age. It counts a former clerk only for what it attested in office, since its key may be in other hands. If two states at one block each have over a third, honest engines differ, and it takes neither.
 
 Our first draft let any publishing token attest. A clerk's retail gateway would then have had that clerk's vote. Attesting now has its own scope, which cannot trade.
 
 The archive serves a file by its hash, and does not check it. Whoever may write to that folder could have linked the archive's TLS key into it, so links are not followed.
+
+## Which snapshots stay
+
+`keep` left the last eight files, and so [deleted the only one that the clerks attested](bugs/188.2-keep-deletes-the-last-trusted-snapshot.md). It has no node to ask.
+
+| Option | Why not |
+|---|---|
+| Thin the old ones out | The attested one may be any. |
+| `keep` asks the default endpoint | Where that is wrong, it must fail, fill the disk, or guess. |
+| The archive copies what is attested | It would have to scan every order, and have the rules on disputes too. |
+| An index of the folder | Replicas may share the folder, and would need a lock. |
+| **`keep` deletes what `restore` cannot reach, and `prune` asks the tape** | Chosen. An empty file beside each snapshot gives its block, and says whether it was found attested. So no search goes back further than the ninth. |
 
 ## How long a start takes
 

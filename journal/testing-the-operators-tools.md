@@ -1,6 +1,6 @@
 # Testing the operator's tools
 
-A model used the operator's and the signers' tools of release 0.5.0 as the manual says, on real daemons. It found bugs 188.1 to 188.8. The scripts of those that are open are in [tests/open_bugs/operator_finds](../tests/open_bugs/operator_finds). It also recorded [that release's files](../tests/fixtures/release-0.5.0/README.md) as fixtures.
+A model used the operator's and the signers' tools of release 0.5.0 as the manual says, on real daemons. It found bugs 188.1 to 188.8. It also recorded [that release's files](../tests/fixtures/release-0.5.0/README.md) as fixtures.
 
 ## What held
 

@@ -181,8 +181,8 @@ class Book:
 class Attester:
     """Publishes the hash of the book at each multiple of `every_s`, and says whose books differ."""
 
-    def __init__(self, publisher: evencast.Publisher, every_s: int, keep: Path | None) -> None:
-        self.publisher, self.every_ns, self.keep = publisher, every_s * 10**9, keep
+    def __init__(self, publisher: evencast.Publisher, options: argparse.Namespace) -> None:
+        self.publisher, self.every_ns, self.options = publisher, options.attest * 10**9, options
         self.last: evencast.Snapshot | None = None
         self.sent: list[evencast.Pending] = []
 
@@ -198,9 +198,16 @@ class Attester:
         is_recent = time.time_ns() - block.end_ns < max(self.every_ns, 10 * 10**9)
         if end_before_ns // self.every_ns < block.end_ns // self.every_ns and is_recent:
             self.last = evencast.Snapshot(ENGINE, block.number, block.hash, book.to_bytes())
-            if self.keep:
-                self.last.keep(self.keep)
+            if self.options.keep:
+                self.keep(self.last)
             self.sent.append(self.publisher.submit(self.last.attestation))
+
+    def keep(self, snapshot: evencast.Snapshot) -> None:
+        snapshot.keep(self.options.keep)
+        try:
+            snapshot.prune(self.options.keep, self.options.api, credential=self.options.credential)
+        except (evencast.EvencastError, OSError) as error:
+            print(f"older snapshots stay for now: {error}", file=sys.stderr)
 
 
 def patiently(connect: Callable[[], Client]) -> Client:
@@ -251,7 +258,7 @@ def run(options: argparse.Namespace) -> None:
     with ExitStack() as stack:
         if options.attest:
             publisher = patiently(lambda: evencast.Publisher(options.api, credential=options.credential))
-            attester = Attester(stack.enter_context(publisher), options.attest, options.keep)
+            attester = Attester(stack.enter_context(publisher), options)
         for block in next_blocks(book, options):
             end_before_ns = book.last_end_ns
             trades = [vars(trade) for trade in book.apply(block)]

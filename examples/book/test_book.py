@@ -60,9 +60,8 @@ def test_two_replicas_may_save_to_the_same_places(tmp_path):
 
     with ThreadPoolExecutor() as pool:
         list(pool.map(replica, range(2)))
-    assert Book.load(tmp_path / "book.json").next_block and {it.suffix for it in folder.iterdir()} == {
-        ".book"
-    }
+    assert Book.load(tmp_path / "book.json").next_block
+    assert {it.suffix.partition("@")[0] for it in folder.iterdir()} == {".book"}
 
 
 def test_a_book_goes_on_from_a_snapshot_as_if_it_had_never_stopped(tmp_path):

@@ -3,20 +3,26 @@
 import dataclasses
 import json
 import os
+import socket
+import socketserver
 import subprocess
 import sys
+import threading
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
 from itertools import islice
 from pathlib import Path
 
 import pytest
 from secure import Secure, wait_until
+from stand_in import frame
 from venue import BINARY, Venue
 
 import evencast
-from evencast import Block, ChangeKind, MemberChange, Publisher, Refused, Rejected, Snapshot, Tape
+from evencast import Block, ChangeKind, MemberChange, Publisher, Refused, Rejected, Snapshot, Tape, _wire
 from evencast._connection import get_page
-from evencast._snapshot import _Found
+from evencast._snapshot_search import Found
 
 BOOK = Path(__file__).parents[3] / "examples/book/book.py"
 
@@ -165,6 +171,143 @@ def test_a_snapshot_is_restored_only_if_over_a_third_of_the_clerks_attest_it() -
             Snapshot.restore("book", archive)
 
 
+def attest_at(venue: Venue, archive: str, snapshot: Snapshot, *nodes: int) -> Snapshot:
+    """Returns once the archive has the attestations."""
+    for node in nodes:
+        with Publisher(venue.unix(node)) as publisher, Tape(archive) as copy:
+            publisher.publish(snapshot.attestation)
+            by = venue.ids[node], snapshot.attestation
+            list(read_until(copy, lambda it: by in [(order.publisher, order.data) for order in it.orders]))  # noqa: B023
+    return snapshot
+
+
+def restored_by_both(venue: Venue, endpoints: str) -> bytes:
+    (file := venue.directory / "restored").unlink(missing_ok=True)
+    venue.run(f"snapshot restore book restored --api {endpoints}")
+    assert (it := Snapshot.restore("book", endpoints)) and it.data == file.read_bytes()
+    return it.data
+
+
+def test_the_newest_attested_snapshot_stays_however_many_follow_it() -> None:
+    """188.2."""
+    with Venue(4) as venue, Tape(venue.unix(0), start=0) as tape:
+        archive, folder = start_archive(venue), venue.directory / "archive/snapshots"
+
+        def keep(data: bytes, *nodes: int, by_command: bool = False) -> None:
+            block = next(iter(tape))
+            snapshot = attest_at(venue, archive, Snapshot("book", block.number, block.hash, data), *nodes)
+            if by_command:
+                (venue.directory / "own").write_bytes(data)
+                venue.run(
+                    f"snapshot attest book own --block {block.number} --keep {folder} --api unix:0.sock"
+                )
+            else:
+                snapshot.keep(folder)
+                snapshot.prune(folder, venue.unix(0))
+
+        def kept() -> set[bytes]:
+            return {it.read_bytes() for it in folder.glob("*.book")}
+
+        for by_command, attested in (False, b"first"), (True, b"second"):
+            keep(attested, 0, 1)
+            if not by_command:
+                # As release 0.5.0 left it.
+                next(folder.glob("*@*")).unlink()
+            lone = [attested + b" %d" % it for it in range(10)]
+            for data in lone:
+                keep(data, by_command=by_command)
+            assert kept() == {attested, *lone[-8:]}
+            assert restored_by_both(venue, archive) == attested
+        assert len(list(folder.iterdir())) == 2 * 9
+
+
+def test_keep_alone_deletes_only_what_is_too_old_to_restore(tmp_path: Path) -> None:
+    for block in range(0, 300_000, 10_000):
+        Snapshot("book", block, "0" * 64, b"%d" % block).keep(tmp_path)
+    assert {int(it.read_bytes()) for it in tmp_path.glob("*.book")} == set(range(160_000, 300_000, 10_000))
+
+
+def test_an_attestation_counts_if_its_clerks_were_in_office() -> None:
+    """188.8."""
+    venue = Venue(3)
+    venue.run("venue clerks node-0 node-1")
+    venue.run("venue found")
+    with venue, Tape(venue.unix(0), start=0) as tape:
+        archive, folder = start_archive(venue), venue.directory / "archive/snapshots"
+
+        def attest(data: bytes) -> None:
+            block = next(iter(tape))
+            attest_at(venue, archive, Snapshot("book", block.number, block.hash, data), 0, 1).keep(folder)
+
+        venue.kill(2)
+        venue.run("venue clerks node-2")
+        named = [venue.ids[2]]
+        wait_until(lambda: evencast.fetch_roster(None, archive).clerks == named)
+        attest(b"before the handover")
+        assert restored_by_both(venue, archive) == b"before the handover"
+        venue.start(2)
+        with Tape(archive) as copy:
+            for block in copy:
+                if int(get_page(f"/v1/committee/{block.number}", archive, None, None)[1]) == block.roster:
+                    break
+        attest(b"after it")
+        assert restored_by_both(venue, archive) == b"before the handover"
+
+
+@contextmanager
+def without_block_0(archive: str, path: Path) -> Iterator[str]:
+    """The archive, as if it had begun with block 1."""
+
+    def carry(source: socket.socket, sink: socket.socket) -> None:
+        with suppress(OSError):
+            while data := source.recv(1 << 16):
+                if data.endswith(_wire.tape(0)):
+                    source.sendall(frame(0x40, bytes(8)) + frame(0x42, (1).to_bytes(8, "little")))
+                else:
+                    sink.sendall(data)
+            sink.shutdown(socket.SHUT_RDWR)
+
+    class Proxy(socketserver.BaseRequestHandler):
+        def handle(self) -> None:
+            with socket.socket(socket.AF_UNIX) as real, ThreadPoolExecutor() as pool:
+                real.connect(archive.removeprefix("unix:"))
+                pool.submit(carry, real, self.request)
+                carry(self.request, real)
+                with suppress(OSError):
+                    real.shutdown(socket.SHUT_RDWR)
+
+    with socketserver.ThreadingUnixStreamServer(str(path), Proxy) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            yield f"unix:{path}"
+        finally:
+            server.shutdown()
+
+
+def test_restore_does_without_an_endpoint_that_is_down() -> None:
+    """187.7."""
+    with Venue(1) as venue, Tape(venue.unix(0), start=1) as tape:
+        archive, block = start_archive(venue), next(iter(tape))
+        with without_block_0(archive, venue.directory / "late.sock") as late:
+            both = f"{late},unix:{venue.directory}/down.sock"
+            assert Snapshot.restore("book", late) is None
+            with pytest.raises(FileNotFoundError):
+                Snapshot.restore("book", both)
+            snapshot = attest_at(venue, archive, Snapshot("book", block.number, block.hash, b"state"), 0)
+            snapshot.keep(venue.directory / "archive/snapshots")
+            assert restored_by_both(venue, both) == b"state"
+
+
+def test_former_clerks_count_only_for_their_term_and_a_revoked_key_not_at_all() -> None:
+    found = Found({1, 2, 3, 4})
+    found.benches[0], found.revoked[2] = ({5, 6, 7, 8}, range(100)), 120
+    rows = [([5, 6], 99), ([5, 6], 100), ([1, 5], 50), ([1, 2], 120), ([1, 2], 121)]
+    for block, (members, attested_in) in enumerate(rows, 1):
+        for member in members:
+            found.add(member, (block, "hash", "state"), attested_in)
+    assert [it[0] for it in found.trusted(0)] == [5, 1]
+
+
 def test_only_a_token_that_may_attest_can_and_it_cannot_trade() -> None:
     venue, attestation = Secure(), Snapshot("book", 0, "0" * 64, b"").attestation
     venue.run("token add attest --scope attest --config 0.toml")
@@ -289,8 +432,8 @@ def test_every_node_tells_of_a_barred_member_once_in_the_same_block(tmp_path: Pa
 
 
 def test_a_members_attestations_displace_only_its_own() -> None:
-    found = _Found({1, 2, 3, 4})
+    found = Found({1, 2, 3, 4})
     for member, blocks in (1, [1]), (2, [1]), (4, range(1, 9000)), (5, range(9000, 20_000)):
         for block in blocks:
-            found.add(member, (block, "hash", "state"))
-    assert (found.by_claim()[1, "hash", "state"], len(found.by_claim())) == ({1, 2}, 1 + 1024)
+            found.add(member, (block, "hash", "state"), block + 1)
+    assert (set(found.by_claim()[1, "hash", "state"]), len(found.by_claim())) == ({1, 2}, 1 + 1024)

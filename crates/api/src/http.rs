@@ -22,6 +22,7 @@ pub const NOT_FOUND: &str = "404 Not Found";
 const FORBIDDEN: &str = "403 Forbidden";
 const BATCH_PATH: &str = "/v1/batch/";
 const BLOCK_PATH: &str = "/v1/block/";
+const COMMITTEE_PATH: &str = "/v1/committee/";
 const ROSTER_PATH: &str = "/v1/roster/";
 const STREAM_PATH: &str = "/v1/stream";
 
@@ -35,6 +36,8 @@ pub enum Route {
     },
     /// The proof of this block.
     Block(u64),
+    /// The number of the roster that named this block's clerks.
+    Committee(u64),
     /// The members in this roster, or else in the newest.
     Roster(Option<u32>),
     Upgrade {
@@ -148,6 +151,9 @@ fn decide(request: &httparse::Request, gate: &Gate) -> Route {
         Some(path) if path.starts_with(BLOCK_PATH) => path[BLOCK_PATH.len()..]
             .parse()
             .map_or(Route::Mistaken("400 Bad Request", "The path is /v1/block/NUMBER."), Route::Block),
+        Some(path) if path.starts_with(COMMITTEE_PATH) => path[COMMITTEE_PATH.len()..]
+            .parse()
+            .map_or(Route::Mistaken("400 Bad Request", "The path is /v1/committee/BLOCK."), Route::Committee),
         Some("/v1/roster") => Route::Roster(None),
         Some(path) if path.starts_with(ROSTER_PATH) => match path[ROSTER_PATH.len()..].parse() {
             Ok(number) => Route::Roster(Some(number)),
@@ -155,14 +161,16 @@ fn decide(request: &httparse::Request, gate: &Gate) -> Route {
         },
         _ => Route::Mistaken(
             NOT_FOUND,
-            "The paths are /status, /peers, /metrics, /health, /v1/batch/PUBLISHER/SEQUENCE, /v1/block/NUMBER, /v1/roster/NUMBER, and /v1/stream for a WebSocket.",
+            "The paths are /status, /peers, /metrics, /health, /v1/batch/PUBLISHER/SEQUENCE, /v1/block/NUMBER, /v1/committee/BLOCK, /v1/roster/NUMBER, and /v1/stream for a WebSocket.",
         ),
     };
     match route {
         Route::Ask(Question::Node(_)) if !pass.allows(Scope::Metrics) => {
             Route::Denied(FORBIDDEN, "This page needs a token with the scope `metrics`.")
         }
-        Route::Batch { .. } | Route::Block(_) | Route::Roster(_) if !pass.allows(Scope::Read) => {
+        Route::Batch { .. } | Route::Block(_) | Route::Committee(_) | Route::Roster(_)
+            if !pass.allows(Scope::Read) =>
+        {
             Route::Denied(FORBIDDEN, "This page needs a token with the scope `read`.")
         }
         route => route,

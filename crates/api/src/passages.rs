@@ -29,6 +29,8 @@ pub enum Form {
     Stored,
     /// The text of this block's proof, in pieces.
     Proof(u64),
+    /// The number of the roster that named its clerks, as text.
+    Committee,
 }
 
 type Parts = Arc<[TapeMessage]>;
@@ -133,6 +135,7 @@ impl Passages {
         let (mut parts, mut starts, mut bytes) = (Vec::new(), Vec::new(), stored.len());
         match form {
             Form::Stored => parts.extend(pieces(stored.clone())),
+            Form::Committee => parts.extend(pieces(format!("{}\n", entry.certified.tip().committee).into())),
             Form::Proof(number) => {
                 let proof = BlockProof(Proof::of(entry, number).ok_or(ReadError::NotYet)?.encode());
                 let text = format!("{proof}\n");

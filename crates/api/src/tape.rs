@@ -380,9 +380,10 @@ pub fn client_block(block: &evencast_tape::Block, batches: &[Placed]) -> Block {
     }
 }
 
-/// The HTTP answer that gives the proof of a block.
+/// The HTTP answer that gives the proof of a block, or its committee.
 pub struct Proving {
     passages: Arc<Passages>,
+    form: Form,
     /// The block, until the answer's head is out.
     number: Option<u64>,
     wants_body: bool,
@@ -390,8 +391,8 @@ pub struct Proving {
 }
 
 impl Proving {
-    pub fn new(passages: &Arc<Passages>, number: u64, wants_body: bool) -> Self {
-        Self { passages: Arc::clone(passages), number: Some(number), wants_body, body: None }
+    pub fn new(passages: &Arc<Passages>, form: Form, number: u64, wants_body: bool) -> Self {
+        Self { passages: Arc::clone(passages), form, number: Some(number), wants_body, body: None }
     }
 
     pub fn is_over(&self) -> bool {
@@ -405,7 +406,7 @@ impl Proving {
             self.body.take_if(|it| it.is_over() || part.is_none());
             return out.extend_from_slice(part.as_ref().map_or(&[], piece_bytes));
         };
-        match self.passages.open(Form::Proof(number), number, &mut Bookmark::default()) {
+        match self.passages.open(self.form, number, &mut Bookmark::default()) {
             Ok(proof) => {
                 http::respond_with_head(out, http::OK, http::TEXT, proof.bytes());
                 self.body = self.wants_body.then_some(proof);

@@ -63,7 +63,7 @@ pub use publisher::{
     Pending, PublishError, Published, Publisher, Submission, Writer, WriterEnd, WriterOptions, first_node,
     is_a_writers, made_at, tells_its_age, writers_mark,
 };
-pub use snapshot::{Attestation, Attestations, EngineName, RestoreError, Snapshot, SnapshotName};
+pub use snapshot::{Attestation, Attestations, EngineName, PruneError, RestoreError, Snapshot, SnapshotName};
 pub use subscriber::{Start, Subscriber};
 pub use tape::{
     Block, BlockHash, BlockProof, ChangeKind, MemberChange, Members, Membership, Prefixes, PrefixesError,

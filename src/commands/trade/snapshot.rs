@@ -21,7 +21,8 @@ pub enum Args {
         /// The last block that the engine has applied
         #[arg(long)]
         block: u64,
-        /// Also put the file in this folder, such as `snapshots` in an archive's data directory
+        /// Also put the file in this folder, such as `snapshots` in an archive's data directory. The last eight stay
+        /// there, and the newest that the clerks attest
         #[arg(long, value_name = "FOLDER")]
         keep: Option<PathBuf>,
         #[command(flatten)]
@@ -57,12 +58,18 @@ impl Args {
                 anyhow::ensure!(block < next, "the node's tape has not come to block {block}");
                 let mut tape = node.explain(Tape::connect(node.target()?, Some(block)).await)?;
                 let snapshot = Snapshot::new(engine, block, node.explain(tape.next().await)?.hash, bytes);
-                if let Some(folder) = keep {
-                    snapshot.keep(&folder).with_context(|| folder.display().to_string())?;
+                if let Some(folder) = &keep {
+                    snapshot.keep(folder).with_context(|| folder.display().to_string())?;
                 }
                 let publisher = node.explain(Publisher::connect(node.target()?).await)?;
                 publisher.publish(snapshot.attestation.to_order()).await?;
                 say(format!("attested {} after block {block}", snapshot.attestation.name))?;
+                if let Some(folder) = keep {
+                    snapshot
+                        .prune(&folder, &node.target()?)
+                        .await
+                        .context("cannot delete older snapshots")?;
+                }
             }
             Self::List { engine, node } => {
                 let mut all = Attestations::begin(&node.target()?, engine).await?;
@@ -71,8 +78,8 @@ impl Args {
                 all.read_earlier().await?;
                 for (it, members) in &all.found {
                     let members = Vec::from_iter(members.iter().map(ToString::to_string)).join(",");
-                    let (sha256, clerks) = (hex::encode(it.name.sha256), all.clerks_for(it));
-                    say(format!("{} {sha256} {clerks}/{} {members}", it.block, all.clerks.len()))?;
+                    let (sha256, (attesting, clerks)) = (hex::encode(it.name.sha256), all.backing(it));
+                    say(format!("{} {sha256} {attesting}/{clerks} {members}", it.block))?;
                 }
                 let blocks = Vec::from_iter(all.found.keys().map(|it| (it.block, it.hash)));
                 if let Some(pair) = blocks.windows(2).rfind(|it| it[0] == it[1]) {

@@ -64,7 +64,7 @@ def fetch_batch(
     ca_file: CaFile = None,
 ) -> bytes:
     """Asks each node in turn for the batch that holds an order, exactly as its publisher signed it."""
-    page = _fetch(f"/v1/batch/{publisher:d}/{sequence:d}", Target(endpoint, credential, 0, ca_file))
+    page = fetch_page(f"/v1/batch/{publisher:d}/{sequence:d}", Target(endpoint, credential, 0, ca_file))
     return base64.b64decode(page, validate=True)
 
 
@@ -77,10 +77,10 @@ def fetch_roster(
 ) -> Membership:
     """Asks each node in turn for the members of the roster with that number, or else of its newest."""
     path = "/v1/roster" if number is None else f"/v1/roster/{number:d}"
-    return Membership.parse(_fetch(path, Target(endpoint, credential, 0, ca_file)))
+    return Membership.parse(fetch_page(path, Target(endpoint, credential, 0, ca_file)))
 
 
-def _fetch(path: str, target: Target) -> str:
+def fetch_page(path: str, target: Target) -> str:
     errors: list[Exception] = []
     for node in target.each():
         try:

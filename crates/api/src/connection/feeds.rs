@@ -9,6 +9,7 @@ use super::{Connection, Phase, SLOW_READER_LIMIT};
 use crate::access::Sender;
 use crate::budget::{Charge, SMALL_BOOKMARK_BYTES};
 use crate::context::Context;
+use crate::passages::Form;
 use crate::pool::{Loan, Pool, Urgency};
 use crate::sources::Sources;
 use crate::subscription::Subscription;
@@ -94,8 +95,8 @@ impl Connection {
         (self.writer, self.tape.here) = (reading.writer(), Some(reading));
     }
 
-    pub(super) fn respond_with_proof(&mut self, number: u64, context: &Context) {
-        self.proof.here = Some(Proving::new(&context.passages, number, self.wants_body));
+    pub(super) fn respond_with_proof(&mut self, form: Form, number: u64, context: &Context) {
+        self.proof.here = Some(Proving::new(&context.passages, form, number, self.wants_body));
         self.enter(Phase::Closing);
     }
 

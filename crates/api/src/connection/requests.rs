@@ -19,6 +19,7 @@ use crate::context::Context;
 use crate::http::{self, Route};
 use crate::mail::{Answer, Query, Question, SUBMISSIONS_PER_TURN, Submission};
 use crate::old_orders::{Finding, FirstAttempt};
+use crate::passages::Form;
 use crate::steady::SteadyClock;
 use crate::tape;
 use crate::wire::Incoming;
@@ -185,7 +186,8 @@ impl Connection {
                     }
                 }
             }
-            Route::Block(number) => self.respond_with_proof(number, context),
+            Route::Block(number) => self.respond_with_proof(Form::Proof(number), number, context),
+            Route::Committee(number) => self.respond_with_proof(Form::Committee, number, context),
             Route::Upgrade { accept, pass, .. } if let Some(reason) = pass.denial(Reach::Nobodys) => {
                 tally.connections_denied.add(1);
                 self.upgrade_and_close(&accept, reason);
