@@ -58,7 +58,7 @@ pub fn check(
         // Members that have stopped since the first signature must not keep its number from a revocation.
         _ => wire_switch::check_members_can_follow(
             node,
-            step == Step::Enactment && !has_one_signer,
+            matches!(step, Step::Enactment { .. }) && !has_one_signer,
             &now,
             &next,
         ),
