@@ -18,7 +18,7 @@ In `bench node`, thousands of members open just before their first orders. At an
 | Abandon only back to the opening's first number | The libraries then stay, but the member can let a lower opening win |
 | Believe each member until it has lied | Chosen. Each false member costs one subscription ([209.1](209.1-a-false-members-first-opening-costs-a-subscription.md)) |
 
-**Elsewhere.** A publisher that stopped waiting while records were handed over ahead of the log caught up from a log that lacked them, so by reading those orders became a `gap`. It now catches up in the next turn.
+**Elsewhere.** A publisher that stopped waiting while records were handed over ahead of the log caught up from a log that lacked them, so by reading those orders became a `gap`. It now catches up in the next turn. And each hand-over looked several times at every publisher that was held, of which there can be thousands. It now does so once after each block.
 
 **What it costs.** A batch takes one more look into a table that is mostly empty.
 

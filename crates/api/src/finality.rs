@@ -18,11 +18,14 @@ pub struct FinalEnds {
     /// By publisher, where its chain ends on the tape.
     ends: Box<[AtomicU64]>,
     blocks: AtomicU64,
+    /// It rises after any of the ends has changed.
+    revision: AtomicU64,
 }
 
 impl Default for FinalEnds {
     fn default() -> Self {
-        Self { ends: (0..=u16::MAX).map(|_| AtomicU64::new(0)).collect(), blocks: AtomicU64::new(0) }
+        let ends = (0..=u16::MAX).map(|_| AtomicU64::new(0)).collect();
+        Self { ends, blocks: AtomicU64::new(0), revision: AtomicU64::new(0) }
     }
 }
 
@@ -32,6 +35,11 @@ impl FinalEnds {
             self.ends[link.publisher.index()].store(link.place.end.0, SeqCst);
         }
         self.blocks.fetch_max(news.blocks, SeqCst);
+        self.revision.fetch_add(1, SeqCst);
+    }
+
+    pub fn revision(&self) -> u64 {
+        self.revision.load(SeqCst)
     }
 
     pub fn of(&self, publisher: NodeId) -> u64 {

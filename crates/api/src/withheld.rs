@@ -58,6 +58,9 @@ pub struct Withheld {
     shown: Option<FxHashMap<Writer, Vec<(Doubt, u64)>>>,
     /// The publishers that the log's tail does not serve, each with what it waits for, unless it is catching up.
     held: FxHashMap<NodeId, Option<Wait>>,
+    /// The revision of the final ends at which all of those were last seen to wait. Thousands may, and a hand-over
+    /// must not look at each.
+    all_wait_at: Option<u64>,
 }
 
 impl Withheld {
@@ -73,21 +76,27 @@ impl Withheld {
             unknown: unknown.into_iter().collect(),
             shown: (!matches_copies).then(FxHashMap::default),
             held: FxHashMap::default(),
+            all_wait_at: None,
         }
     }
 
     /// Whether a publisher has yet to catch up.
     pub fn is_due(&self) -> bool {
-        self.held.iter().any(|(&publisher, awaited)| match awaited {
+        let is_due = |(&publisher, awaited): (&NodeId, &Option<Wait>)| match awaited {
             Some(Wait::Opening { taped, .. }) => *taped != self.final_ends.of(publisher),
             _ => awaited.is_none(),
-        })
+        };
+        self.all_wait_at != Some(self.final_ends.revision()) && self.held.iter().any(is_due)
     }
 
     /// Takes out of the tail's records those that may not be shown yet, which [`catch_up`](Self::catch_up) gives later.
     /// Puts in the openings that wait no longer, so that their publishers' first orders are live. It may read the disk.
     pub fn sift(&mut self, records: &mut Vec<Record>, feed: &Feed) {
-        let mut openings = Vec::from_iter(self.take_final_openings(feed).into_iter().map(|it| (0, it)));
+        let (mut openings, revision) = (Vec::new(), self.final_ends.revision());
+        if self.all_wait_at != Some(revision) {
+            openings.extend(self.take_final_openings(feed).into_iter().map(|it| (0, it)));
+            self.all_wait_at = self.held.values().all(Option::is_some).then_some(revision);
+        }
         let mut kept = 0;
         records.retain(|record| {
             openings.extend(self.take_opening_before(record).map(|it| (kept, it)));
@@ -141,7 +150,7 @@ impl Withheld {
             self.held.remove(&publisher);
         } else {
             // The log knows what the chain has become.
-            *awaited = None;
+            (*awaited, self.all_wait_at) = (None, None);
         }
         None
     }
@@ -277,7 +286,7 @@ impl Withheld {
                 Wait::Firm(subject) => !self.facts.must_wait(subject, (self.clock)().wall),
             });
         }
-        self.held = held;
+        (self.held, self.all_wait_at) = (held, None);
     }
 
     /// Adds the next records of one publisher that waits no longer. It reads the disk.
