@@ -8,4 +8,6 @@ A tester, a model, found it in 0.5.0.
 
 **The fix.** After 2 s it keeps its place only until its own token needs it, as a reader whose input has ended does. That holds whether the token has reached its own cap or the node's. The old connection is then closed, so a token cannot pass its cap by keeping silent for a while. No other token can take the place.
 
+On busy cores the test then showed an older fault, in 13 of 20 runs. In the turn in which such a connection was closed, its place still counted as free, so a third connection passed the cap.
+
 **The test** is `a_connection_whose_host_has_stopped_answering_gives_way_to_its_tokens_next`.

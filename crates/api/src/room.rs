@@ -49,11 +49,16 @@ impl Streams {
         }
     }
 
-    /// Takes one stream from the holder of `pass`, if it has more than it may.
+    /// Takes one stream that may have gone from the holder of `pass`, if it has more than it may.
     pub fn take_excess(&mut self, gate: &Gate, pass: &Pass) -> bool {
-        let is_excess = pass.sender.is_some() && self.kept_if_room(gate, pass, 1).is_none();
-        let open = pass.sender.and_then(|it| self.by_sender.get_mut(&it)).filter(|it| is_excess && **it > 0);
-        open.map(|open| (*open, self.all) = (*open - 1, self.all - 1)).is_some()
+        let Some(sender) = pass.sender.filter(|_| self.kept_if_room(gate, pass, 1).is_none()) else {
+            return false;
+        };
+        let own = [self.by_sender.get_mut(&sender), self.ended_by_sender.get_mut(&sender)];
+        for count in own.into_iter().flatten().chain([&mut self.all]) {
+            *count = count.saturating_sub(1);
+        }
+        true
     }
 
     /// Whether the holder of `pass` may have one more, on `socket`.
