@@ -22,4 +22,4 @@ In `bench node`, thousands of members open just before their first orders. At an
 
 **What it costs.** A batch takes one more look into a table that is mostly empty.
 
-**Tests.** `a_members_first_order_is_live_however_late_the_tape_has_its_opening` in crates/api/tests/server/openings.rs. The two after it hold a false member to its bounds.
+**Tests.** `a_members_first_order_is_live_however_late_the_tape_has_its_opening` in crates/api/tests/server/openings.rs. The tests after it hold a false member to its bounds. The script of 186.6 still had one subscription and no honest order of 3,000 replayed, on real daemons. With an order behind each false opening it had two subscriptions and 4 replayed, and 67 and 248 when every member was always believed. Each is one run.

@@ -10,6 +10,8 @@ A model found it while it compared the documents' promises between releases. It 
 
 The obvious fix was to count nothing as served in a full batch. That still pays: the trader fills the batch only in the first half of its window, and gains an eighth of the window on average. It also leaves the gain at the venue's edge, where nothing is served and a forced close skips the wait.
 
+On real daemons the trader's mean gain fell from 0.44 ms to 0.05 ms, in one run each.
+
 **What it costs.** A flow that fills 32 KiB in less than the 3 to 8.5 ms between batches is now held as long as any other, which is up to that much longer than before. Other batches are unchanged.
 
 **The test** is `a_trader_that_fills_its_batch_lands_no_sooner_for_it`.
