@@ -6,6 +6,6 @@ A model found it on real daemons, in one of 20 runs of `test_a_far_subscriber_is
 
 **Fix.** An order's wait is never taken as less than nothing, so the way from the node always counts. The Rust and Python libraries and JavaScript all have it.
 
-**Cost.** If a near subscriber's first question takes over 10 ms, its orders are `late` until the next answer, which it asks for at once.
+**Cost.** If a near subscriber's first question takes over 10 ms, its orders are `late` until the next answer, which it asks for at once. On busy cores that happened in 2 of 80 runs of `each_start_begins_at_its_own_place`, which now reads the node's own label from a raw connection. A slow first timing looks the same from near and from far, so one of the two must be misjudged, and `late` is the safe one.
 
 **Tests.** `a_first_heartbeat_that_has_waited_does_not_hide_the_way` in Rust and Python, and its like in `scripted_node.mjs`.

@@ -25,16 +25,33 @@ async fn each_start_begins_at_its_own_place() {
     assert_eq!((oldest.sequence, oldest.arrival), (100, Arrival::Replayed));
     assert_eq!(next_order(&mut middle).await.sequence, 102);
     next_where(&mut middle, |event| (event == Event::Live).then_some(())).await;
+    // The library judges an arrival again, and says `late` while its only round trips have been slow.
+    let mut raw = Vec::new();
+    for from in [None, Some([(NodeId(1), 102)].into())] {
+        let (mut connection, _) = Connection::open(&rig.target).await.unwrap();
+        connection.send(&Request::Subscribe { from });
+        while connection.receive().await.unwrap() != Message::Event(Event::Live) {}
+        raw.push(connection);
+    }
 
     rig.append(Record::Signed(Chain::new(3).open(7, [77], b"not yet due")));
     rig.append(handed_over(chain.next([3], b"new")));
     for subscriber in [&mut now, &mut middle] {
         let order = next_order(subscriber).await;
-        assert_eq!((order.sequence, order.id, order.arrival), (103, OrderId(3), Arrival::OnTime));
+        assert_eq!((order.sequence, order.id), (103, OrderId(3)));
+        assert!(matches!(order.arrival, Arrival::OnTime | Arrival::Late));
         assert_eq!(
             (order.instant.as_nanos(), order.arrived.as_nanos(), &order.bytes[..]),
             (INSTANT_NS, INSTANT_NS + 50, &b"new"[..])
         );
+    }
+    for mut connection in raw {
+        let order = loop {
+            if let Message::Event(Event::Order(order)) = connection.receive().await.unwrap() {
+                break order;
+            }
+        };
+        assert_eq!((order.sequence, order.arrival), (103, Arrival::OnTime));
     }
 }
 
