@@ -1,5 +1,5 @@
 //! The ids of the orders from before this start. There may be millions, and the node takes no order until it has them
-//! all, so each costs one write to a table, and 12 or 16 bytes.
+//! all, so each costs one write to a table, and 13 or 16 bytes.
 
 use std::collections::BTreeMap;
 
@@ -54,7 +54,6 @@ impl EarlierIds {
         let Self { families, indexed } = self;
         (families.chunks_by_family, families.runs, indexed.lasts, indexed.runs) = Default::default();
         families.chunks.pop();
-        families.sorted.pop();
         indexed.chunks.pop();
     }
 }
@@ -98,10 +97,7 @@ impl Run {
 #[derive(Default)]
 struct Families {
     chunks_by_family: BTreeMap<u64, Vec<u32>>,
-    /// Seven bytes of each id's hash, and three of its order's.
-    chunks: Vec<Vec<[u8; 10]>>,
-    /// The places in each full chunk, in the order of their hashes.
-    sorted: Vec<Vec<u16>>,
+    chunks: Vec<Chunk>,
     runs: Runs,
     last_family: u64,
 }
@@ -121,42 +117,22 @@ impl Families {
             }
             own.push(chunk);
         }
-        push(&mut self.chunks, self.runs.slots, Self::slot(id, sum));
-        let slots = &self.chunks[chunk as usize];
-        if slots.len() == CHUNK_IDS {
-            let mut keys =
-                Vec::from_iter(slots.iter().zip(0..).map(|(it, place)| Self::rank(it) << 16 | place));
-            keys.sort_unstable();
-            self.sorted.truncate(chunk as usize);
-            self.sorted.push(keys.iter().map(|&it| it as u16).collect());
+        if (self.runs.slots as usize).is_multiple_of(CHUNK_IDS) {
+            // Any beyond it are what `forget` has yet to free.
+            self.chunks.truncate(chunk as usize);
+            self.chunks.push(Chunk::new());
         }
+        self.chunks[chunk as usize].push(Self::slot(id, sum));
         true
-    }
-
-    /// The first six bytes of its hash.
-    fn rank(slot: &[u8; 10]) -> u64 {
-        u64::from_le_bytes(*slot.first_chunk().expect("it is longer")) & (u64::MAX >> 16)
-    }
-
-    /// The places in a chunk that may have the hash of `wanted`, the last first.
-    fn places(&self, number: usize, wanted: &[u8; 10]) -> impl Iterator<Item = usize> {
-        let (chunk, rank) = (&self.chunks[number], Self::rank(wanted));
-        let (sorted, unsorted) = match chunk.len() {
-            CHUNK_IDS => (&self.sorted[number][..], 0..0),
-            length => (&[][..], 0..length),
-        };
-        let rank_at = move |place: &u16| Self::rank(&chunk[usize::from(*place)]);
-        let up_to = sorted[..sorted.partition_point(|it| rank_at(it) <= rank)].iter().rev();
-        up_to.take_while(move |it| rank_at(it) == rank).map(|&it| it.into()).chain(unsorted.rev())
     }
 
     fn find(&self, id: OrderId, order: &[u8]) -> Option<Known> {
         let own = self.chunks_by_family.get(&(id.0 as u64))?;
         let wanted = Self::slot(id, checksum(order));
         own.iter().rev().find_map(|&number| {
-            let chunk = &self.chunks[number as usize];
-            let place = self.places(number as usize, &wanted).find(|&it| chunk[it][..7] == wanted[..7])?;
-            Some(self.runs.known(number * CHUNK_IDS as u32 + place as u32, chunk[place] == wanted))
+            let chunk = Some(&self.chunks[number as usize]).filter(|it| it.may_have(&wanted))?;
+            let place = chunk.places(&wanted).find(|&it| chunk.slots[it][..7] == wanted[..7])?;
+            Some(self.runs.known(number * CHUNK_IDS as u32 + place as u32, chunk.slots[place] == wanted))
         })
     }
 
@@ -165,6 +141,57 @@ impl Families {
         slot[..7].copy_from_slice(&hash(id).1.to_le_bytes()[..7]);
         slot[7..].copy_from_slice(&sum.to_le_bytes()[..3]);
         slot
+    }
+}
+
+struct Chunk {
+    /// Seven bytes of each id's hash, and three of its order's.
+    slots: Vec<[u8; 10]>,
+    /// Eight bits for each slot, which spare most searches. A token could choose ids that pass it.
+    filter: Box<[u8; CHUNK_IDS]>,
+    /// Once it is full, its places in the order of their ranks.
+    sorted: Vec<u16>,
+}
+
+impl Chunk {
+    fn new() -> Self {
+        Self { slots: Vec::with_capacity(CHUNK_IDS), filter: Box::new([0; _]), sorted: Vec::new() }
+    }
+
+    fn push(&mut self, slot: [u8; 10]) {
+        let (byte, bit) = Self::mark(&slot);
+        self.filter[byte] |= bit;
+        self.slots.push(slot);
+        if self.slots.len() == CHUNK_IDS {
+            let mut keys =
+                Vec::from_iter(self.slots.iter().zip(0..).map(|(it, at)| Self::rank(it) << 16 | at));
+            keys.sort_unstable();
+            self.sorted = keys.iter().map(|&it| it as u16).collect();
+        }
+    }
+
+    fn may_have(&self, wanted: &[u8; 10]) -> bool {
+        let (byte, bit) = Self::mark(wanted);
+        self.filter[byte] & bit != 0
+    }
+
+    /// The places that may have the hash of `wanted`, the last first.
+    fn places(&self, wanted: &[u8; 10]) -> impl Iterator<Item = usize> {
+        let (rank, rank_at) =
+            (Self::rank(wanted), |place: &u16| Self::rank(&self.slots[usize::from(*place)]));
+        let up_to = self.sorted[..self.sorted.partition_point(|it| rank_at(it) <= rank)].iter().rev();
+        let unsorted = self.sorted.len()..self.slots.len();
+        up_to.take_while(move |it| rank_at(it) == rank).map(|&it| it.into()).chain(unsorted.rev())
+    }
+
+    /// The first six bytes of its hash.
+    fn rank(slot: &[u8; 10]) -> u64 {
+        u64::from_le_bytes(*slot.first_chunk().expect("it is longer")) & (u64::MAX >> 16)
+    }
+
+    /// Its place in the filter.
+    fn mark(slot: &[u8; 10]) -> (usize, u8) {
+        (Self::rank(slot) as usize % CHUNK_IDS, 1 << (slot[6] % 8))
     }
 }
 
@@ -241,9 +268,8 @@ mod tests {
         let (mut ids, uuid) = (EarlierIds::default(), |time: u64| OrderId(u128::from(time) << 64 | 7));
         (0..140_000).for_each(|time| ids.insert(uuid(time), b"buy", Sequence(time)));
         let (families, wanted) = (&ids.families, Families::slot(uuid(140_000), 0));
-        let compared =
-            families.chunks_by_family[&7].iter().flat_map(|&it| families.places(it as usize, &wanted));
-        assert_eq!(compared.count(), 0);
+        assert_eq!(families.chunks.iter().flat_map(|it| it.places(&wanted)).count(), 0);
+        assert!(families.chunks.iter().filter(|it| it.may_have(&wanted)).count() < MOST_CHUNKS_IN_FAMILY / 3);
         assert!(
             [1, 4096, 131_072, 139_999]
                 .iter()
