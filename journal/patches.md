@@ -29,7 +29,7 @@ Comparisons and batches are each paid from a purse of their own, like the one fo
 
 ## Measured
 
-All of this is of real replicas in virtual time, where links have no limit but the replicas' own purses. Every stream has the losing version. It has not run on daemons.
+All of this is of real replicas in virtual time, where links have no limit but the replicas' own purses. Every stream has the losing version. Daemons have run only [one member's attack on another](bugs/203.3-empty-twins-keep-members-on-whole-blocks.md).
 
 | The tests in `crates/replica/tests/replicas/forks.rs` | Before | The test allows |
 |---|---|---|
@@ -39,8 +39,17 @@ All of this is of real replicas in virtual time, where links have no limit but t
 | 30 full batches fork among 60 members: blocks behind, and what two clerks send in 1 s | 21, 47 MB | 12, 19 MB |
 | A member returns, and its stream brings nine tenths of 3.4 MB in 1.8 s: sent to it | 6.0 MB | 0.7 MB |
 
+| 1,000 members, 31 clerks, 150 ms apart, and 50 honest batches in each block. One run each | Blocks behind at worst, before | Now | The most sent to one member, before | Now |
+|---|---|---|---|---|
+| 150 fork at once | 28 | 14 | 1.8 MB | 0.44 MB |
+| They fork two in each block | 119, and 969 were still behind 4 s after the last | 15 | 10 MB | 0.56 MB |
+| They fork at once, with full batches, 4.8 MB in all | All 81, and 969 were still behind | 38 | | 7.2 MB |
+
+A block takes 50 ms. `a_thousand_members_of_whom_150_fork` makes these, and ran before late answers were kept, which its links never have.
+
 ## What went wrong on the way
 
+- I threw an answer away once it was 50 ms overdue. On real daemons with too few cores that cost up to a second, and on a link that had grown slower no patch ever came. An overdue ask now lets others be asked, and is still listened to.
 - I first counted every place of a brief to see how many were lacking. The test of false notes showed that a liar then buys 89,000 lookups with 180 KB. Counting and comparing now stop at 1,024 lacking batches.
 
 ## What it costs, and what is left

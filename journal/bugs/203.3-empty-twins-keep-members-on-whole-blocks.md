@@ -1,4 +1,4 @@
-# 203.3: A member that is never barred keeps others fetching whole blocks (open, no test in CI)
+# 203.3: A member that is never barred keeps others fetching whole blocks
 
 A tester, a model, found it at 9908af50, on unchanged daemons beside one altered member. It is [202.2](202.2-an-unseen-fork-makes-members-fetch-whole-blocks.md) without the bar, so one member can keep it up for ever.
 
@@ -12,6 +12,8 @@ A tester, a model, found it at 9908af50, on unchanged daemons beside one altered
 
 **Cause.** The stream takes the empty batch as an opening, so the brief of each such block fails to expand, and the node fetches the whole entry. A fork with an empty batch only counts as abandoned. Its publisher is therefore never accused, and `Entry::carried` (crates/replica/src/entry.rs) does not put its batches in the brief. By reading, it can do this to all members at once, which in a large venue is the load of 202.2's second row.
 
-**Options.** A brief could carry the batches of a member that has lately had a fork of either kind. A stream could also take no empty batch before it is final, which would end the trigger of [203.1](203.1-copies-to-a-third-stop-the-tape.md) too. The salted sums of 202.2 would cover it as well.
+**Fix.** [Patches](../patches.md) cover it, since they do not ask why a batch differs. The member now fetches one batch for each such block, two round trips later. With links of 40 ms, on a calm machine, its median went from 0.63 to 0.79 s under the attack, in one run, and it was sent no more than before the attack.
 
-**Test.** `tests/open_bugs/t3member_finds/empty_twins_delay_confirmations.py`.
+On an overloaded machine the same script gave 1.1 s against 0.78. Its traces showed two faults of the patches, which are mended: an answer that came over 50 ms late was thrown away, and a block with only the false member's batch halted the comparison.
+
+**Tests.** `a_series_of_forks_costs_two_round_trips_and_no_more` and `answers_that_come_late_still_count`, in the replicas' tests.

@@ -22,6 +22,8 @@ use crate::{Outbox, Stream};
 const MOST_PAGES: usize = 32;
 /// The same, for the patches that are known of.
 const MOST_WANTS: usize = 8192;
+/// So many lacking batches do not show that the stream is behind, even if a brief has no others.
+const FEW: usize = 16;
 /// A stream is looked through for so many places in one turn.
 const PLACES_PER_TURN: usize = 4096;
 
@@ -106,7 +108,7 @@ impl Comparison {
             }
             let places: usize = pages.iter().map(|it| it.1.places.len()).sum();
             looked += places + PAGE_PLACES / 2;
-            self.is_halted = lacks_most(awaited, places);
+            self.is_halted = awaited > FEW && lacks_most(awaited, places);
             if !self.is_halted {
                 self.pages.extend(pages);
                 self.briefs.push_back((self.next, vetted));

@@ -64,6 +64,8 @@ impl Patcher {
 
     /// The next entry needs patches. False once they are not likely to come.
     pub fn need(&mut self, now: Instant) -> bool {
+        // It may have halted at a brief of which the stream now has more.
+        self.comparison.take_if(|it| self.need.is_none() && !it.has_briefs());
         let blank = Need { since: now, turn_from: now, gained_at: now, failed: Vec::new() };
         let need = self.need.get_or_insert(blank);
         now < need.gained_at + PATIENCE && now < need.since + LONGEST_NEED

@@ -21,6 +21,8 @@ use crate::{Outbox, Stream};
 
 /// Beyond a round trip, how long an answer may take.
 const ANSWER_TIME: Duration = Duration::from_millis(50);
+/// A busy host answers later than that, and so many asks are still listened to.
+const MOST_ASKS: usize = 64;
 /// A peer can seem as far as it likes.
 const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(500);
 /// Every other draw is among so many of the nearest.
@@ -67,7 +69,8 @@ impl Want {
 struct Ask {
     peer: NodeId,
     first: u64,
-    until: Instant,
+    /// None once that has passed, and others may be asked for the same.
+    until: Option<Instant>,
     expected_bytes: usize,
     total: Option<u32>,
     pieces: BTreeMap<u32, Vec<u8>>,
@@ -79,9 +82,9 @@ impl Ask {
     }
 
     /// The batches before the first piece that has not come.
-    fn into_batches(self) -> impl Iterator<Item = (Spot, Batch)> {
-        let pieces = self.pieces.into_iter().zip(0..).take_while(|((index, _), count)| index == count);
-        let mut bytes = Bytes::from_iter(pieces.flat_map(|it| it.0.1));
+    fn batches(&self) -> impl Iterator<Item = (Spot, Batch)> {
+        let pieces = self.pieces.iter().zip(0..).take_while(|((index, _), count)| *index == count);
+        let mut bytes = Bytes::from_iter(pieces.flat_map(|it| it.0.1).copied());
         std::iter::from_fn(move || {
             let spot = decode_spot(self.first, bytes.try_get_u32_le().ok()?.to_le_bytes());
             // A slice would keep the whole answer in memory.
@@ -103,6 +106,7 @@ pub(super) struct Swarm {
 
 impl Swarm {
     pub fn forget_before(&mut self, block: u64) {
+        self.asks.retain(|_, it| it.until.is_some() || it.first >= block);
         self.fetched = self.fetched.split_off(&(block, 0));
         self.fetched_bytes = self.fetched.values().map(|it| it.bytes().len()).sum();
     }
@@ -125,11 +129,13 @@ impl Swarm {
     /// Ends the asks that are answered or overdue. True if they have brought anything that was wanted.
     pub fn collect<S: Suite>(&mut self, now: Instant, wants: &mut Wants, roster: &Roster) -> bool {
         let mut has_gained = false;
-        for (_, ask) in self.asks.extract_if(.., |_, it| it.is_answered() || it.until <= now) {
+        let has_ended = |it: &&mut Ask| it.is_answered() || it.until.is_some_and(|until| until <= now);
+        for ask in self.asks.values_mut().filter(has_ended) {
+            ask.until = None;
             if ask.peer == self.source.0 && ask.total.is_none_or(|it| it == 0) {
                 self.source.1 = now + ANSWER_TIME;
             }
-            for (spot, batch) in ask.into_batches() {
+            for (spot, batch) in ask.batches() {
                 let Some(want) = wants.get_mut(&spot).filter(|it| !it.is_met) else { continue };
                 // A batch's hash does not cover its signature.
                 if batch.hash() != want.hash || !batch.receipt().was_signed::<S>(roster) {
@@ -140,7 +146,12 @@ impl Swarm {
                 self.fetched_bytes -= self.fetched.insert(spot, batch).map_or(0, |it| it.bytes().len());
             }
         }
+        self.asks.retain(|_, it| !it.is_answered());
         has_gained
+    }
+
+    fn under_way(&self) -> impl Iterator<Item = &Ask> {
+        self.asks.values().filter(|it| it.until.is_some())
     }
 
     /// Sends the next ask, if one is due. `source` surely has the batches, and is asked for one window at a time.
@@ -153,7 +164,7 @@ impl Swarm {
         rng: &mut impl Rng,
         out: &mut Outbox,
     ) {
-        if now < self.ask_at || self.asks.len() >= MOST_WINDOWS as usize {
+        if now < self.ask_at || self.under_way().count() >= MOST_WINDOWS as usize {
             return;
         }
         let mut open = self.open_spots(now, wants, stream);
@@ -164,7 +175,7 @@ impl Swarm {
         open.sort_by_key(|it| it.0);
         self.source.0 = source.id;
         let owed: usize =
-            self.asks.values().filter(|it| it.peer == source.id).map(|it| it.expected_bytes).sum();
+            self.under_way().filter(|it| it.peer == source.id).map(|it| it.expected_bytes).sum();
         let among = if rng.random() { NEAR.min(peers.len()) } else { peers.len() };
         let drawn =
             peers[..among].choose(rng).filter(|_| 2 * owed > WINDOW_BYTES as usize || now < self.source.1);
@@ -180,7 +191,10 @@ impl Swarm {
             }
             spots.extend(bytes);
         }
-        let (until, pieces) = (now + answer_time(peer), BTreeMap::new());
+        let (until, pieces) = (Some(now + answer_time(peer)), BTreeMap::new());
+        if self.asks.len() >= MOST_ASKS {
+            self.asks.pop_first();
+        }
         self.asks
             .insert(self.last_ask, Ask { peer: peer.id, first, until, expected_bytes, total: None, pieces });
         let note = Note::Patch(PatchNote::AskBatches { ask: self.last_ask, first, spots: &spots });
@@ -190,7 +204,7 @@ impl Swarm {
     /// The first of those that have not come, and that no ask should bring.
     fn open_spots(&self, now: Instant, wants: &mut Wants, stream: &impl Stream) -> Vec<Spot> {
         let is_open = |(&spot, want): (&Spot, &mut Want)| {
-            if want.is_met || want.ask.is_some_and(|it| self.asks.contains_key(&it)) {
+            if want.is_met || want.ask.and_then(|it| self.asks.get(&it)?.until).is_some() {
                 return None;
             }
             want.look(now, stream);

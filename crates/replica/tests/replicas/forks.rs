@@ -141,6 +141,15 @@ fn a_peer_that_gives_false_marks_or_false_batches_costs_one_turn() {
 }
 
 #[test]
+fn answers_that_come_late_still_count() {
+    let (mut venue, all) = with_forkers(4, CLERKS as u16, 1);
+    (venue.orders_per_block, venue.one_way) = (BATCHES, 5 * venue.one_way);
+    fork_in_waves(&mut venue, all.chunks(1), 0);
+    venue.assert_all_agree();
+    assert!(most_received(&venue) < BATCHES * 200, "{}", most_received(&venue));
+}
+
+#[test]
 fn among_peers_of_the_last_release_the_whole_entry_is_fetched() {
     let (mut venue, all) = with_forkers(4, CLERKS as u16, 1);
     venue.meddler = Box::new(|_, _, _, note| {
