@@ -38,4 +38,4 @@ On real daemons on a busy machine, one run each, with the testers' scripts:
 
 - An honest entry whose blocks alone take over 32 MiB, about 600,000 batches under one certificate, cannot be fetched. A full proposal has 16,384 rows.
 - Old blocks are checked against the clerks of their time. A former quorum, such as a founder who was the only clerk, can still sign a false entry of 512 MiB for a node that asks it for old blocks. It is dropped once it has come.
-- An archive decodes its sources' entries before it checks them. Its operator chooses those.
+- The same holds for an archive, which [now checks as a node does](bugs/207.1-an-archive-decodes-before-it-checks.md).

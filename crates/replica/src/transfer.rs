@@ -17,7 +17,7 @@ use crate::vetting::{MOST_UNPROVEN_BYTES, Proving, Signers, VettedBrief};
 /// All that one peer can make this node hold, but for the one entry that it needs next.
 const MOST_BYTES_AHEAD: usize = 8 << 20;
 const MOST_ENTRIES_AHEAD: usize = 256;
-const LARGEST_ENTRY_BYTES: u32 = 512 << 20;
+pub(crate) const LARGEST_ENTRY_BYTES: u32 = 512 << 20;
 /// Answers may come late, so what was asked for adds up, as far as this.
 const MOST_PIECES_OWED: usize = 2 * MOST_WINDOWS as usize * WINDOW_PIECES;
 /// Windows that came together would crowd the timed copies in the socket.

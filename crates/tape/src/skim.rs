@@ -227,6 +227,11 @@ impl SkimmedBrief {
 }
 
 impl Ledger {
+    /// What an encoded one says of itself, which nothing has checked.
+    pub fn claimed_tip(bytes: &[u8]) -> Result<Tip, Rejection> {
+        take(&mut &bytes[..bytes.len().min(MOST_CERTIFICATE_BYTES)])
+    }
+
     /// Decodes only one whose certificate is sound, and whose cut is of a size that a venue can have.
     pub fn decode_signed<S: Suite>(bytes: &[u8], roster: &Roster) -> Result<Self, Rejection> {
         let mut rest = &bytes[..bytes.len().min(MOST_CERTIFICATE_BYTES)];

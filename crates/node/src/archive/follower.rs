@@ -3,7 +3,7 @@
 //! It follows one source while that is prompt. Once a block is overdue, or the archive loses ground, it asks them all, and
 //! stays with the quickest.
 
-use std::cell::RefCell;
+use std::cell::{Ref, RefCell};
 use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,7 +14,8 @@ use evencast_client::{Endpoint, Error, Wanted};
 use evencast_config::{
     ArchiveConfig, SourceConfig, Venue, keep_chain, kept_venue_file, with_offered_rosters,
 };
-use evencast_replica::{Mender, Vault, VaultError};
+use evencast_proto::Production;
+use evencast_replica::{Entry, Mender, Unchecked, Vault, VaultError};
 use evencast_roster::Chain;
 use evencast_sys::host::clock;
 use evencast_tape::Ledger;
@@ -156,12 +157,13 @@ impl Follower {
     async fn follow(&self, source: &SourceConfig) -> anyhow::Result<()> {
         let mut wanted = self.next();
         let mut download = self.download(source, Wanted::Entries { from: wanted }).await?;
-        let mut ask_at = clock::mono();
+        let (mut ask_at, mut coming) = (clock::mono(), wanted);
         loop {
-            let entry = download.entry().await?;
+            let entry = self.fetch_entry(source, &mut download, coming).await?;
+            coming = entry.numbers().end;
             ensure!(!entry.is_cut_short(), Error::UnreadableBlock { number: entry.numbers().end });
             let (tip, known) = (entry.certified.tip(), self.venue.borrow().roster.number());
-            if tip.committee > known || tip.roster.number > known && clock::mono() >= ask_at {
+            if tip.roster.number > known && clock::mono() >= ask_at {
                 // A failure matters only if the blocks are then refused.
                 let _ = self.fetch_rosters(source).await;
                 ask_at = clock::mono() + ASK_FOR_ROSTERS_EVERY;
@@ -190,6 +192,30 @@ impl Follower {
             self.pace.borrow_mut().handle_entry(clock::mono(), end, patience);
             self.announce_growth(Some(source));
             yield_now().await;
+        }
+    }
+
+    /// The download's next entry, which should have that block. Its certificate is sound.
+    async fn fetch_entry(
+        &self,
+        source: &SourceConfig,
+        download: &mut Download,
+        wanted: u64,
+    ) -> anyhow::Result<Entry> {
+        let roster = || Ref::map(self.venue.borrow(), |it| &it.roster);
+        let entry = match download.entry(wanted, roster).await {
+            Err(error) if !error.is::<VaultError>() => return Err(error),
+            entry => entry,
+        };
+        let check = |it: &Unchecked| it.check(&roster()).map_err(|why| VaultError::Rejected(wanted, why));
+        if let Ok(Ok(entry)) = entry.as_ref().map(check) {
+            return Ok(entry);
+        }
+        // The clerks may already sign by a roster that no block has named yet.
+        let fetched = self.fetch_rosters(source).await;
+        match (check(&entry?), fetched) {
+            (Err(refusal), Err(error)) => Err(error.context(refusal.to_string())),
+            (checked, _) => Ok(checked?),
         }
     }
 
@@ -283,7 +309,11 @@ impl Follower {
         let (_, mut after) = (self.fetch_rosters(source).await, self.next());
         for _ in 0..MOST_CHECKPOINTS {
             let bytes = self.download(source, Wanted::Checkpoint { after }).await.ok()?.whole().await.ok()?;
-            let checkpoint = Ledger::decode(&bytes).filter(|it| it.blocks() > after)?;
+            after = Ledger::claimed_tip(&bytes).ok().filter(|it| it.blocks > after)?.blocks;
+            let Ok(checkpoint) = Ledger::decode_signed::<Production>(&bytes, &self.venue.borrow().roster)
+            else {
+                continue;
+            };
             if let Err(error) =
                 self.vault.borrow_mut().heed_checkpoint(&checkpoint, &self.venue.borrow().roster)
             {
@@ -294,7 +324,6 @@ impl Follower {
             {
                 return Some(checkpoint);
             }
-            after = checkpoint.blocks();
         }
         None
     }
@@ -332,7 +361,7 @@ impl Follower {
                     Some((next, download)) if next == from => download,
                     _ => self.download(source, Wanted::Entries { from }).await?,
                 };
-                let entry = download.entry().await?;
+                let entry = self.fetch_entry(source, &mut download, from).await?;
                 open = Some((entry.numbers().end, download));
                 anyhow::Ok(entry)
             };

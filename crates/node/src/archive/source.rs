@@ -1,20 +1,21 @@
 //! One thing that an archive has asked of a source, as it comes in.
 
+use std::cell::Ref;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use bytes::{Bytes, BytesMut};
 use evencast_client::{Connection, Error, Event, Message, Request, TapeMessage, Wanted};
 use evencast_config::SourceConfig;
-use evencast_replica::Entry;
+use evencast_replica::{Intake, Unchecked, VaultError};
 use evencast_sys::host::clock;
-use evencast_types::Now;
+use evencast_types::{Now, Roster};
 use tokio::time::timeout;
 
 /// Even an idle tape has two blocks a second.
 const PATIENCE: Duration = Duration::from_secs(2);
-/// All that a source can make the archive hold.
-const MOST_BYTES: usize = 1 << 30;
+/// Of a venue file or a checkpoint.
+const MOST_BYTES: usize = 256 << 20;
 
 pub struct Download {
     connection: Connection,
@@ -30,20 +31,38 @@ impl Download {
         Ok(Self { connection, venue_time: None })
     }
 
-    /// Its certificate is yet to be checked.
-    pub async fn entry(&mut self) -> anyhow::Result<Entry> {
-        Entry::decode(self.whole().await?).context("it sent orders that are not those of their blocks")
+    /// The entry that should have that block. `roster` gives the one that is in force at each moment.
+    pub async fn entry<'a>(
+        &mut self,
+        wanted: u64,
+        roster: impl Fn() -> Ref<'a, Roster>,
+    ) -> anyhow::Result<Unchecked> {
+        let mut intake = Intake::new(wanted);
+        self.read(|piece| {
+            Ok(intake.push(piece, &roster()).map_err(|why| VaultError::Rejected(wanted, why))?)
+        })
+        .await?;
+        Ok(intake.finish())
     }
 
     pub async fn whole(&mut self) -> anyhow::Result<Bytes> {
         let mut whole = BytesMut::new();
+        self.read(|piece| {
+            ensure!(whole.len() < MOST_BYTES, "it sent over {} MiB in one piece", MOST_BYTES >> 20);
+            whole.extend_from_slice(piece);
+            Ok(())
+        })
+        .await?;
+        Ok(whole.freeze())
+    }
+
+    async fn read(&mut self, mut take: impl FnMut(&[u8]) -> anyhow::Result<()>) -> anyhow::Result<()> {
         loop {
             let (more, bytes) =
                 timeout(PATIENCE, self.piece()).await.ok().context("it has no new blocks")??;
-            ensure!(whole.len() < MOST_BYTES, "it sent over {} MiB in one piece", MOST_BYTES >> 20);
-            whole.extend_from_slice(&bytes);
+            take(&bytes)?;
             if !more {
-                return Ok(whole.freeze());
+                return Ok(());
             }
         }
     }

@@ -5,7 +5,8 @@ mod liar;
 #[path = "../replicas/venue.rs"]
 mod venue;
 
-use evencast_replica::{Form, Note};
+use evencast_replica::{Form, Intake, Note};
+use evencast_tape::encode;
 use evencast_types::NodeId;
 use liar::{LIES, Lie, Move, Truth, Victim};
 use rand::{Rng, SeedableRng};
@@ -58,6 +59,31 @@ fn random_lies_cost_little() {
     for seed in 0..24 {
         liar::play(&truth, &ChaCha8Rng::seed_from_u64(seed).random::<[u8; 120]>());
     }
+}
+
+/// 207.1. A block with millions of changes of writers takes five bytes for each, and 170 in memory.
+#[test]
+fn an_archive_decodes_no_false_entry_and_holds_little_of_an_endless_one() {
+    let mut venue = venue::Venue::new(3, 2);
+    (venue.orders_per_block, venue.order_bytes) = (9000, 4000);
+    venue.run(10 * venue::STEP);
+    let (entry, stored) = venue.nodes[0].reader.stored_entry(0).unwrap();
+    let take = |pieces: &mut dyn Iterator<Item = &[u8]>| {
+        let mut intake = Intake::new(0);
+        for piece in pieces {
+            intake.push(piece, &venue.roster)?;
+        }
+        intake.finish().check(&venue.roster)
+    };
+    assert!(stored.len() > 32 << 20 && take(&mut stored.chunks(1 << 16)) == Ok(entry.clone()));
+    let changes = [encode(&2_000_000usize), [0, 1, b'a', 0, 0].repeat(2_000_000)].concat();
+    let blocks = [&[1][..], &[0; 72], &changes, &encode(&entry.certified.certificate)].concat();
+    let lie = [&[0; 4][..], &(blocks.len() as u32).to_le_bytes(), &blocks].concat();
+    let heap = |pieces: &mut dyn Iterator<Item = &[u8]>| {
+        allocation_counter::measure(|| assert!(take(pieces).is_err())).bytes_max
+    };
+    assert!(heap(&mut lie.chunks(1 << 16)) < 3 * lie.len() as u64);
+    assert!(heap(&mut std::iter::repeat(&[0; 1 << 16][..])) < 100 << 20);
 }
 
 /// 186.2. Each read of the whole entry allocates it.
