@@ -1,6 +1,6 @@
-# 80.7: A subscriber gets a gap over orders that a restarting publisher holds (open)
+# 80.7: A subscriber gets a gap over orders that a restarting publisher holds
 
-A tester of the core, a model, found it. It is fixed for a running node.
+A tester of the core, a model, found it.
 
 ## The promise
 
@@ -18,12 +18,11 @@ In a venue of five, one node is cut off while three peers' small logs wrap. The 
 
 A node now waits 90 s for a silent publisher that it has met since it started. `a_publisher_that_is_down_for_a_minute_is_waited_for` in `crates/proto/tests/venue/gaps.rs` shows it. If that publisher is dead, its later orders come 90 s late, and peers may retire more of them meanwhile.
 
-## What is left
+## What the first fix left
 
-A node that starts while the publisher is down still gives it up in 1.6 s, and a replay at an older gap gives it 3 s. That gap is not final, since the next replay asks again.
+A node that starts while the publisher is down still gave it up in 1.6 s, and a replay at an older gap gave it 3 s. That gap is not final, since the next replay asks again.
 
 We first made every node wait, unless the hole began at the chain's start. The tests of 26.2, 28.4 and 34.1 then failed: a joiner or a new disk must have a dead publisher's orders within 20 s, or the next disk may be replaced while it still lacks them. A node that has just started cannot tell a restart from a death, so we kept their rule.
-`a_publisher_that_is_down_is_waited_for_by_a_node_that_has_just_started` is expected to fail.
 
 ## A node that has just started
 
@@ -34,10 +33,20 @@ We first gave those 15 s to joiners and new disks too. `orders_that_the_venue_ha
 
 The first fix also caused [93.4](93.4-wait-for-a-dead-publisher-loses-its-orders.md).
 
+## The full wait, for whoever is owed it
+
+The tests that stood in the way have no subscriber, and only a subscriber can be told a false gap. So a node that has just started now waits the full 90 s if a subscriber has resumed at it from before the hole's end, even on a new disk. I first also had it wait for any chain that its log had at the start. That failed `a_founder_that_was_away_and_those_that_join_then_pass_a_gap_while_its_publisher_is_down`, and a subscriber that comes later does not need it.
+
+A resumed subscriber's replay waits too, until the publisher has been silent for 90 s in all. One that the node has never met counts as silent since the node came into touch, so a member that is long dead delays nobody after the first 90 s.
+
+We did not take the remedy that this entry used to name, which was to let the node go on and hold each subscriber at that publisher. A live subscription reads the log in order, so it would have needed a second replay for one chain, beside the live ones.
+
+**Cost.** A node that waits does not say `caught_up`. A replay that waits shows no other publisher's orders, once for each publisher that has stopped.
+
+**Tests.** `a_publisher_that_is_down_is_waited_for_by_a_node_that_has_just_started`, `and_by_a_new_disk_at_which_a_subscriber_has_resumed` and `a_resumed_replay_waits_for_a_silent_publisher_for_ninety_seconds_in_all`.
+
 ## State
 
-- It is fixed for a stop of up to 90 s at a running node, and of up to 15 s at one that restarts.
-- Two attempts to wait longer at a start failed, as above.
+- It is fixed for a stop of up to 90 s. A subscriber with no cursor is not waited for, and a later replay asks again.
 - The 90 s ran on while the node itself was cut off, so a node that came back gave a silent publisher up at once. They now count from when it came into touch. `time_out_of_touch_does_not_count_against_a_silent_publisher` shows that.
-- It was called a limit, but one remedy is untried: let the node go on, and hold only its subscribers at that hole for the full 90 s.
 - No wait can close it wholly. A publisher that returns a moment after the wait looks the same as a dead one until then. Orders are shown in sequence, so a wait without end would keep a dead publisher's later confirmed orders from the subscriber for good.

@@ -64,6 +64,7 @@ impl Subscription {
         let is_from_now = from.is_none();
         let (cursor, mut tail) = match from {
             Some(cursor) => {
+                log.note_resumed(&cursor);
                 let tail = log.replay(|publisher| Sequence(cursor.get(&publisher).copied().unwrap_or(0)));
                 (cursor, tail.asking_peers())
             }

@@ -128,6 +128,8 @@ pub(crate) struct Backfill {
     excused: BTreeMap<NodeId, Excused>,
     /// Of each chain whose hole has closed or changed, until when they are kept. A replay meets one hole after another.
     turns: BTreeMap<NodeId, (Instant, Turns)>,
+    /// When each publisher was first asked for a hole in its chain, since it last answered.
+    unanswered: BTreeMap<NodeId, Instant>,
     due: Instant,
     polls: Pace,
 }
@@ -213,6 +215,7 @@ impl Backfill {
     }
 
     pub fn handle_fetched(&mut self, now: Instant, from: NodeId, fetched: Fetched) {
+        self.unanswered.remove(&from);
         let Some(filling) =
             self.holes.get_mut(&fetched.publisher).filter(|it| it.hole.after == fetched.after)
         else {
@@ -303,7 +306,9 @@ impl Backfill {
                 let allowed = filling.unsigned.allowed.saturating_mul(2).max(1);
                 filling.unsigned = Unsigned { left: allowed, allowed };
                 filling.round.holders = std::mem::take(&mut filling.round.spoilers);
-            } else if filling.is_hopeless(now, context, streams) {
+            } else if filling.is_hopeless(now, context, streams)
+                && !filling.awaits_publisher(now, context, streams, &self.unanswered)
+            {
                 let rest = filling.proven_offer::<S, L>(context, streams);
                 streams.store.give_up(filling.hole, rest);
                 self.excused.remove(&filling.hole.publisher);
@@ -312,6 +317,7 @@ impl Backfill {
                 filling.end_round(now, context);
             } else if self.polls.allows(now, LOOK_EVERY) {
                 filling.poll(now, context);
+                self.unanswered.entry(filling.hole.publisher).or_insert(now);
                 self.polls.charge(now, POLL_EVERY);
             }
         }
@@ -411,6 +417,24 @@ impl Filling {
             false => do_all_lack || waited_in_touch >= self.patience(context) && do_most_lack(),
         };
         (!asked.is_empty() || context.peer_count() == 0) && is_given_up
+    }
+
+    /// A subscriber that has resumed is told no gap until a silent publisher has been so for its whole wait, while this node
+    /// was in touch. One that this process has never met has been silent all along.
+    fn awaits_publisher<L: Store>(
+        &self,
+        now: Instant,
+        context: &Context,
+        streams: &Streams<L>,
+        unanswered: &BTreeMap<NodeId, Instant>,
+    ) -> bool {
+        let Hole { publisher, last, is_damage, .. } = self.hole;
+        let asked_at = unanswered.get(&publisher).filter(|_| context.is_up(publisher));
+        let silent_since = streams.present_since.unwrap_or(now).max(asked_at.copied().unwrap_or_default());
+        !is_damage
+            && self.heard.get(&publisher) == Some(&false)
+            && now < silent_since + PUBLISHERS_WAIT
+            && streams.store.is_awaited(publisher, last.end)
     }
 
     /// How long a replay waits for the peers that have not denied holding the range.

@@ -10,6 +10,8 @@ use evencast_types::{Instant, NodeId, Sequence};
 
 use crate::admission::assessors::assessors_of;
 use crate::context::{Context, quorum};
+use crate::store::Store;
+use crate::stream::Streams;
 use crate::wire::{Fetch, Fetched, Frame};
 
 /// So many peers are asked about a hole that is not final. Anyone can claim one, so it must cost little.
@@ -25,9 +27,9 @@ const HOLDER_TRIES: u8 = 3;
 const HOLDER_PATIENCE: Duration = Duration::from_secs(5);
 /// How long a silent publisher is waited for. It is the likeliest to hold its own orders, and may only be restarting.
 const PUBLISHER_PATIENCE: Duration = crate::ID_MEMORY;
-/// One that this process has never met may have been down for months, and its later orders wait behind the hole at
-/// every start. So it gets only the time of a restart, from when this node came into touch, and none from a node
-/// that has yet to begin its chain.
+/// A node that starts must have a dead publisher's later orders soon, or the next disk may be replaced while it lacks them. So
+/// unless a subscriber awaits the hole, a publisher that it has never met gets only the time of a restart, from when this
+/// node came into touch, and none before the chain has begun.
 const UNMET_PUBLISHER_PATIENCE: Duration = Duration::from_secs(15);
 const EXCUSED_FOR: Duration = Duration::from_secs(10);
 
@@ -227,17 +229,18 @@ impl Search {
     }
 
     /// Whether a hole that [is gone](Self::is_gone) waits for its publisher.
-    pub fn awaits_publisher(
+    pub fn awaits_publisher<L: Store>(
         &mut self,
         now: Instant,
         context: &Context,
-        publisher: NodeId,
-        end: Sequence,
+        streams: &Streams<L>,
+        (publisher, end): (NodeId, Sequence),
     ) -> bool {
         let has_met = context.peers.get(publisher.index()).is_some_and(|it| it.rtt().is_some());
+        let is_owed = has_met || streams.store.is_awaited(publisher, end);
         let is_patient = |it: &&Poll| {
             let Question { after, present_since, .. } = it.question;
-            has_met || after > Sequence::ZERO && now < present_since + UNMET_PUBLISHER_PATIENCE
+            is_owed || after > Sequence::ZERO && now < present_since + UNMET_PUBLISHER_PATIENCE
         };
         let mut asked = self.poll.iter().filter(is_patient).flat_map(|it| &it.asked);
         let is_silent = asked.any(|it| it.peer == publisher && it.holds(end) != Some(false));

@@ -240,7 +240,8 @@ impl Want {
             if hole.end > last || !self.search.is_gone(hole.end) {
                 return;
             }
-            self.awaits_publisher = self.search.awaits_publisher(now.mono, context, publisher, hole.end);
+            self.awaits_publisher =
+                self.search.awaits_publisher(now.mono, context, streams, (publisher, hole.end));
             if self.awaits_publisher {
                 return;
             }

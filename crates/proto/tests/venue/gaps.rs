@@ -6,7 +6,7 @@ use evencast_proto::wire::{Fetched, Frame};
 use evencast_proto::{Conduct, Output, Production, Store};
 use evencast_types::{Now, Sequence};
 
-use crate::faults::heal;
+use crate::faults::{heal, replace_disk};
 use crate::keys::revoke;
 use crate::net::{Net, id, ms};
 
@@ -48,12 +48,14 @@ fn a_holder_whose_first_hello_is_lost_is_waited_for() {
 }
 
 /// Whether the node that was away ends with every order, if their only holder, the publisher, is down for so long.
+/// After a restart, a long stop is waited for only if a subscriber has resumed there.
 fn outlasts_the_publishers_stop(stop_ms: u64, is_restarted: bool) -> bool {
     let (mut net, orders) = miss_orders(9, 0);
     net.kill(0);
     if is_restarted {
         net.kill(AWAY);
         net.start(AWAY);
+        net.core(AWAY).store_mut().is_resumed = stop_ms > 15_000;
     }
     net.run(ms(8000));
     assert_eq!(net.core(AWAY).health().refusal, None);
@@ -75,9 +77,37 @@ fn a_publisher_that_restarts_is_waited_for_by_a_node_that_has_just_started() {
 }
 
 #[test]
-#[should_panic(expected = "open bug 80.7")]
 fn a_publisher_that_is_down_is_waited_for_by_a_node_that_has_just_started() {
-    assert!(outlasts_the_publishers_stop(60_000, true), "open bug 80.7");
+    assert!(outlasts_the_publishers_stop(60_000, true));
+}
+
+#[test]
+fn and_by_a_new_disk_at_which_a_subscriber_has_resumed() {
+    let (mut net, orders) = miss_orders(9, 0);
+    net.kill(0);
+    replace_disk(&mut net, AWAY);
+    net.core(AWAY).store_mut().is_resumed = true;
+    net.run(ms(60_000));
+    net.start(0);
+    net.run(ms(10_000));
+    assert_eq!(net.handed_over(AWAY, 0), orders);
+}
+
+#[test]
+fn a_resumed_replay_waits_for_a_silent_publisher_for_ninety_seconds_in_all() {
+    let mut net = Net::new(5, 12).started();
+    let orders = net.publish(0, 5, 10, ms(100));
+    net.run(ms(1000));
+    net.wrap_logs(1..5, 1);
+    let last = net.core(4).store().last(id(0)).unwrap().header().previous;
+    let hole = Hole { publisher: id(0), after: orders[0].0, last, is_damage: false };
+    net.kill(0);
+    net.core(4).store_mut().is_resumed = true;
+    for (wait_ms, is_open) in [(85_000, true), (10_000, false), (5000, false)] {
+        net.core(4).store_mut().asked = Some(hole);
+        net.run(ms(wait_ms));
+        assert_eq!(net.core(4).store().asked.is_some(), is_open, "{wait_ms}");
+    }
 }
 
 #[test]

@@ -22,6 +22,8 @@ pub struct MemoryStore {
     pub is_slow: bool,
     /// What a subscriber would miss.
     pub asked: Option<Hole>,
+    /// A subscriber has resumed here, before every hole.
+    pub is_resumed: bool,
     /// Every search goes to the disk.
     pub is_cold: bool,
     /// One batch at a time is read for a peer.
@@ -194,6 +196,10 @@ impl Store for MemoryStore {
 
     fn is_whole(&self) -> bool {
         self.damaged.is_empty()
+    }
+
+    fn is_awaited(&self, _: NodeId, _: Sequence) -> bool {
+        self.is_resumed
     }
 
     fn holes(&self) -> Vec<Hole> {
