@@ -47,6 +47,10 @@ The cut keeps 64 openings of each publisher, and two among 4,000. When the tape 
 
 **Tests.** `a_new_disk_takes_no_stray_whose_jump_is_older_than_those_that_the_cut_keeps` in crates/proto/tests/venue/strays.rs failed without it, and `batches_that_may_have_been_abandoned_in_a_gap_are_given_to_nobody_until_a_hash_leads_to_them` is in crates/store/src/tests/gaps.rs.
 
+## Every unproven tail
+
+The node now withholds such a tail before any gap, since [the tape may have taken another version](207.2-a-lost-version-stays-before-a-gap.md) with no opening at all.
+
 ## State
 
 No fix is possible where the holder never knew which of its batches were final. That is so for a gap that release 0.2.0 took, and for one of over 64 starts that a later release took before this fix, or that a node takes after it has lost its tape and kept its log. The holder's last batch is well signed and follows its chain, just as if it had been confirmed. To withhold every batch that might be a stray is the loss that this entry began with. `a_new_disk_takes_no_stray_whose_jump_is_from_before_the_tape` is expected to fail.

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from evencast import Abandoned, Arrival, KeyReplaced, Order, Restart, Turn
+from evencast import Abandoned, Arrival, Gap, KeyReplaced, Order, Restart, Turn
 from evencast._cursor import Cursor
 from evencast._pending import RENEWAL
 
@@ -225,3 +225,40 @@ def test_orders_that_a_filter_left_out_are_not_unknown() -> None:
 def test_nor_are_those_before_a_subscriber_began() -> None:
     (cursor := beginning_at(9)).venue = "venue"
     assert reopened(cursor).unknown() == {}
+
+
+def resumed_with_three_batches() -> Cursor:
+    """Orders 10 to 15, two to a batch, of which the first two are confirmed."""
+    cursor = beginning_at(10)
+    cursor.confirm({7: 10})
+    for sequence in range(10, 16):
+        shown = order(sequence, sequence)
+        shown.batch = (sequence // 2).to_bytes(16)
+        assert is_new(cursor, shown)
+    cursor.confirm({7: 12})
+    assert cursor.save(brief=True)["memory"]["7"]["earlier"] == "AAAAAAAAAA0AAAAAAAAAAAAAAAAAAAAG"
+    (cursor := reopened(cursor, brief=True)).begin_subscription()
+    return cursor
+
+
+@pytest.mark.parametrize(("told", "start", "last"), [(14, 14, 13), (15, 14, 13), (13, 12, None)])
+def test_a_node_is_made_to_compare_the_orders_that_its_abandonment_leaves(told, start, last) -> None:
+    cursor = resumed_with_three_batches()
+    assert cursor.widen(Abandoned(7, 12, 16)) is None
+    assert cursor.widen(Abandoned(7, told, 16)) == Abandoned(7, start, 16)
+    cursor.admit(Abandoned(7, start, 16))
+    sequence, batch = cursor.begin_subscription()[7]
+    assert (sequence if batch else None) == last
+
+
+def test_a_node_that_has_shown_a_later_order_has_compared_them() -> None:
+    cursor = resumed_with_three_batches()
+    assert is_new(cursor, order(16, 16))
+    assert cursor.widen(Abandoned(7, 15, 17)) is None
+
+
+def test_a_gap_takes_the_unconfirmed_orders_before_it_along() -> None:
+    cursor = resumed_with_three_batches()
+    assert cursor.doubt(Gap(7, 16, 90)) == Abandoned(7, 12, 16)
+    cursor.confirm({7: 16})
+    assert cursor.doubt(Gap(7, 16, 90)) is None

@@ -101,6 +101,14 @@ impl Feed {
         emit(Event::Abandoned { publisher, from, to });
     }
 
+    /// The chain that the record extends or closes, and the end that it goes on from.
+    pub(crate) fn follows(record: &Record) -> Option<(NodeId, Sequence)> {
+        match record {
+            Record::Batch { batch, .. } => Some((batch.header().publisher, batch.header().previous.end)),
+            _ => record.closes(),
+        }
+    }
+
     /// Call it before each record. If a gap lies before it, the gap may hold the opening that gave up the subscriber's
     /// last orders.
     pub fn check_gap(
@@ -109,11 +117,7 @@ impl Feed {
         jump_over: impl FnOnce(NodeId, Sequence) -> Option<Jump>,
         emit: impl FnMut(Event),
     ) {
-        let follows = match record {
-            Record::Batch { batch, .. } => Some((batch.header().publisher, batch.header().previous.end)),
-            _ => record.closes(),
-        };
-        if let Some((publisher, end)) = follows.filter(|_| self.diverged.is_none())
+        if let Some((publisher, end)) = Self::follows(record).filter(|_| self.diverged.is_none())
             && let next = Sequence(self.position(publisher))
             && next < end
             && let Some(jump) = jump_over(publisher, next).filter(|jump| jump.to <= end)

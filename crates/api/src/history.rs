@@ -49,7 +49,9 @@ impl Checks {
             let batch = log.batch_after(publisher, sequence)?;
             self.unread.pop();
             self.awaited.insert(publisher, last);
-            if batch.is_some_and(|batch| self.is_contradicted_by(&batch, feed)) {
+            // Where a gap follows the order, peers may yet give the batch that names it.
+            let is_near = |it: &Batch| it.header().previous.end.0 <= feed.position(publisher);
+            if batch.filter(is_near).is_some_and(|batch| self.is_contradicted_by(&batch, feed)) {
                 return Ok(Some((publisher, sequence)));
             }
         }
@@ -72,7 +74,8 @@ impl Checks {
         } else if header.previous.end.0 == sequence + 1 {
             header.previous.hash
         } else {
-            // The order is past retention, or was abandoned. The feed tells the subscriber which.
+            // The order is past retention, or was abandoned. The feed tells the subscriber which, and its cursor
+            // then doubts the orders before it.
             return false;
         };
         !is_withdrawn && BatchHash::from(ours) != theirs

@@ -1,5 +1,6 @@
 //! One subscriber's way through the log: a replay, and then each record as it is appended.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -308,7 +309,18 @@ impl Subscription {
         let mut closings = if ends_replay { self.log.closings() } else { Vec::new() };
         closings.retain(|it| self.withheld.admit(it, &self.feed));
         let (mut orders, mut shared_orders) = (0, 0);
+        // The publisher of the record in hand, if the subscriber's last order had yet to be compared.
+        let unchecked = Cell::new(None);
         let mut emit = |wire: &mut Wire, event| {
+            // A cursor withdraws the orders before a gap, unless it knows them to be final.
+            if let Event::Gap { publisher, from, .. } = event
+                && unchecked.get() != Some(publisher)
+            {
+                self.finality
+                    .news([(publisher, from)].into_iter(), &self.log)
+                    .iter()
+                    .for_each(|it| wire.send(it));
+            }
             orders += u64::from(matches!(event, Event::Order(_)));
             self.withheld.handle_event(&event);
             wire.send(&Message::Event(self.writer_facts.complete(event)));
@@ -320,6 +332,7 @@ impl Subscription {
         let mut replayed = Vec::new();
         let mut announcements = self.holders.announce(&self.records, &self.feed, &self.log);
         for (index, mut record) in self.records.drain(..).enumerate() {
+            unchecked.set(Feed::follows(&record).map(|it| it.0).filter(|&it| self.checks.is_open(it)));
             if let Record::Batch { batch, .. } = &record
                 && self.checks.is_contradicted_by(batch, &self.feed)
             {
@@ -366,6 +379,7 @@ impl Subscription {
             }
         }
         for record in closings {
+            unchecked.set(Feed::follows(&record).map(|it| it.0).filter(|&it| self.checks.is_open(it)));
             self.feed.check_gap(&record, |id, next| self.log.jump_over(id, next), |it| emit(wire, it));
             self.feed.step(&record, |event| emit(wire, event));
         }

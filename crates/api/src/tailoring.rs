@@ -79,7 +79,7 @@ impl Tailoring {
         if !cursor.enter(&self.venue) {
             return Err(Stop::Close(CloseReason::OtherVenue));
         }
-        let resumed = subscribe(&cursor, (&self.sources, &self.venue), &mut self.caught);
+        let resumed = subscribe(&mut cursor, (&self.sources, &self.venue), &mut self.caught);
         self.guide = Some(Guide::new(cursor));
         Ok(resumed)
     }
@@ -132,7 +132,7 @@ impl Tailoring {
         guide.poll_bookmark(wire.buffers.output.len() - bytes_before).iter().for_each(|it| wire.send(it));
         match stop {
             Some(Stop::Resubscribe) => {
-                *subscription = subscribe(&guide.cursor, (&self.sources, &self.venue), &mut self.caught);
+                *subscription = subscribe(&mut guide.cursor, (&self.sources, &self.venue), &mut self.caught);
                 Ok(())
             }
             Some(stop) => Err(close(stop, wire)),
@@ -141,7 +141,8 @@ impl Tailoring {
     }
 }
 
-fn subscribe(cursor: &Cursor, (sources, venue): (&Sources, &str), caught: &mut Wire) -> Subscription {
+fn subscribe(cursor: &mut Cursor, (sources, venue): (&Sources, &str), caught: &mut Wire) -> Subscription {
+    cursor.begin_subscription();
     let (from, history) = (cursor.positions(), cursor.history(venue.into()));
     Subscription::open(Some(from), history, Some(cursor.unknown()), sources, caught)
 }

@@ -69,6 +69,7 @@ impl Subscriber {
             endpoints.settle(&welcome.venue);
             let mut cursor = cursor.unwrap_or_else(|| Cursor::unread_before(positions));
             cursor.venue = Some(welcome.venue);
+            cursor.begin_subscription();
             let (queued, connection) = (early.into_iter(), Some(connection));
             return Ok(Self {
                 endpoints,
@@ -113,7 +114,11 @@ impl Subscriber {
             };
             match heard {
                 Ok(Message::Event(Event::Abandoned { publisher, from, to })) => {
+                    let from = self.cursor.widen(publisher, from);
                     return self.withdraw(publisher, from..to);
+                }
+                Ok(Message::Event(Event::Gap { publisher, from, to })) => {
+                    return Ok(self.queue(self.cursor.divide_gap(publisher, from, to)));
                 }
                 Ok(Message::Event(mut event)) => {
                     if matches!(event, Event::Live) {
@@ -170,9 +175,14 @@ impl Subscriber {
             self.connection = None;
             return Err(Error::Closed(CloseReason::Diverged { publisher }));
         }
-        self.queued = self.cursor.divide(publisher, numbers.start, numbers.end).into_iter();
-        self.may_have_orphans = true;
-        Ok(self.next_queued().expect("an abandonment has at least one part"))
+        Ok(self.queue(self.cursor.divide(publisher, numbers.start, numbers.end)))
+    }
+
+    /// Returns the first of them.
+    fn queue(&mut self, parts: Vec<Event>) -> Event {
+        self.may_have_orphans |= !matches!(parts[..], [Event::Gap { .. }]);
+        self.queued = parts.into_iter();
+        self.next_queued().expect("there is at least one part")
     }
 
     fn next_queued(&mut self) -> Option<Event> {
@@ -192,6 +202,7 @@ impl Subscriber {
         connection.send(&Request::Steady);
         connection.send(&Request::AskTime { asked: self.own_clock.now() });
         select(&mut connection, &self.prefixes);
+        self.cursor.begin_subscription();
         subscribe(&mut connection, &welcome, Some(&self.cursor));
         self.connection = Some(connection);
     }

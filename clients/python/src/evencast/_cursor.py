@@ -1,5 +1,6 @@
 """A subscriber's place in every publisher's stream."""
 
+import struct
 from base64 import b64decode, b64encode
 from collections import defaultdict, deque
 from collections.abc import Mapping
@@ -12,6 +13,11 @@ from ._recent import MARK_BYTES, MAX_UNCONFIRMED, Recent, Stretch, mark, split
 _VERSION = 1
 _MAX_JUMPS = 16
 _NO_ORDER = (0, None)
+# Seconds of the busiest publisher's batches. Orders before those are withdrawn, if nothing else links them.
+_MOST_BATCHES = 4096
+_BATCH = struct.Struct(">Q16s")
+
+_LastOrder = tuple[int, bytes | None]
 
 
 class Cursor:
@@ -26,7 +32,11 @@ class Cursor:
         # The numbers that each publisher's latest restarts passed over.
         self._jumps: defaultdict[int, deque[range]] = defaultdict(lambda: deque(maxlen=_MAX_JUMPS))
         # The number and batch of each publisher's last order, by which a node tells whether it has the same.
-        self.last: dict[int, tuple[int, bytes | None]] = {}
+        self.last: dict[int, _LastOrder] = {}
+        # The same for each unconfirmed batch before the last, oldest first.
+        self._earlier: defaultdict[int, deque[_LastOrder]] = defaultdict(lambda: deque(maxlen=_MOST_BATCHES))
+        # What the node of this subscription was told. It has the same chain once it has shown a later order.
+        self._told: dict[int, _LastOrder] = {}
         # Each publisher's orders below this number are on the tape.
         self.confirmed: dict[int, int] = {}
         # The roster that installed each publisher's last holder that was announced.
@@ -63,16 +73,21 @@ class Cursor:
                     self._unrecorded[int(key)] = int(memory["unrecorded"])
                 if last := memory.get("last"):
                     self.last[int(key)] = int(last["sequence"]), _decode_batch(last["batch"])
+                if "earlier" in memory:
+                    self._earlier[int(key)].extend(
+                        _BATCH.iter_unpack(b64decode(memory["earlier"], validate=True))
+                    )
             self.copies = Copies(saved)
             if _lacks_records(saved):
                 self._unrecorded = dict(self.positions)
-        except (AttributeError, KeyError, TypeError) as error:
+        except (AttributeError, KeyError, TypeError, struct.error) as error:
             raise ValueError(f"the saved cursor is damaged: {error!r}") from error
 
     def save(self, brief: bool = False) -> dict[str, Any]:
         def memory(publisher: int) -> dict[str, Any]:
             sequence, batch = self.last.get(publisher, _NO_ORDER)
             confirmed = self.confirmed.get(publisher)
+            earlier = b"".join(_BATCH.pack(*it) for it in self._earlier.get(publisher, ()))
             return {
                 "jumps": [[jump.start, jump.stop] for jump in self._jumps[publisher]],
                 "abandoned": b64encode(b"".join(sorted(self._abandoned[publisher]))).decode(),
@@ -82,6 +97,7 @@ class Cursor:
                 ],
                 **({"holder": self._holders[publisher]} if publisher in self._holders else {}),
                 **({"last": {"sequence": sequence, "batch": batch.hex()}} if batch else {}),
+                **({"earlier": b64encode(earlier).decode()} if earlier else {}),
                 **({} if confirmed is None else {"confirmed": confirmed}),
                 **({} if self.can_undo(publisher, 0) else {"unrecorded": self._unrecorded[publisher]}),
             }
@@ -103,6 +119,39 @@ class Cursor:
         """Whether it has a record of every order of the publisher that was shown, from that number on."""
         return self._unrecorded.get(publisher, 0) <= max(start, self.confirmed.get(publisher, 0))
 
+    def begin_subscription(self) -> dict[int, _LastOrder]:
+        """The last orders, which the node has yet to compare with its own."""
+        self._told = dict(self.last)
+        return self._told
+
+    def widen(self, lost: Abandoned) -> Abandoned | None:
+        """None, unless the node cannot have compared the orders before these. A new subscription must
+        then have it do so, and those that no kept hash covers are withdrawn too."""
+        publisher, start, last = lost.publisher, lost.start, self.last.get(lost.publisher)
+        if last is not self._told.get(publisher) or start >= self.positions.get(publisher, 0):
+            return None
+        if not self._has_unconfirmed(publisher, 0, start):
+            return None
+        kept = [
+            it + 1 for it, batch in (*self._earlier[publisher], last or _NO_ORDER) if batch and it < start
+        ]
+        linked = max([*kept, self.confirmed[publisher]])
+        is_lost = self._has_unconfirmed(publisher, linked, start) and self.can_undo(publisher, linked)
+        return Abandoned(publisher, linked, lost.end) if is_lost else lost
+
+    def doubt(self, gap: Gap) -> Abandoned | None:
+        """The unconfirmed orders just before a gap, which nothing will link to the chain."""
+        publisher = gap.publisher
+        if self._has_unconfirmed(publisher, 0, gap.start) and self.can_undo(publisher, 0):
+            return Abandoned(publisher, self.confirmed[publisher], gap.start)
+        return None
+
+    def _has_unconfirmed(self, publisher: int, start: int, end: int) -> bool:
+        """Whether an order from `start` up to `end` has been shown, and is not known to be on the tape."""
+        if (confirmed := self.confirmed.get(publisher)) is None:
+            return False
+        return any(it.first < end for it in self._recent[publisher].since(max(start, confirmed)))
+
     def confirm(self, ends: Mapping[int, int]) -> None:
         """Takes in how far orders are on the tape. If it is interrupted, it can be begun again."""
 
@@ -113,6 +162,10 @@ class Cursor:
         self.copies.make_change()
         self.copies.change = change
         self.confirmed |= {key: max(end, self.confirmed.get(key, 0)) for key, end in ends.items()}
+        for publisher, end in ends.items():
+            earlier = self._earlier.get(publisher)
+            while earlier and earlier[0][0] < end:
+                earlier.popleft()
 
     def admit(self, event: Event) -> bool:
         """Moves past `event`, and marks it if it is an order that stands again. False if it was past it."""
@@ -120,10 +173,12 @@ class Cursor:
             case Order():
                 return self.admit_order(event)
             case Gap(publisher, _, end):
+                self._earlier.pop(publisher, None)
                 self.positions[publisher], self.last[publisher] = end, _NO_ORDER
                 self.confirmed[publisher] = end
             case Restart(publisher, next):
                 self.copies.make_change()
+                self._earlier.pop(publisher, None)
                 self._jumps[publisher] += (range(self.positions.get(publisher, 0), next),)
                 self.positions[publisher], self.copies.change = next, lambda it: it.confirm(publisher, next)
                 self.confirmed[publisher] = next
@@ -152,6 +207,9 @@ class Cursor:
             firm = order.other_firms[0]
         if firm is not None:
             judged = self.copies.judge(order, firm)
+        last = self.last.get(publisher, _NO_ORDER)
+        if last[1] and last[1] != order.batch and self.confirmed.get(publisher, last[0] + 1) <= last[0]:
+            self._earlier[publisher].append(last)
         # A repeat is remembered too, since it can be abandoned in its turn.
         self._recent[publisher].push(order, its_mark)
         self.positions[publisher] = order.sequence + 1
@@ -171,14 +229,16 @@ class Cursor:
         if len(abandoned) + len(tail) > 2 * MAX_UNCONFIRMED:
             abandoned = {}
         marks = dict.fromkeys(tail)
-        last = self.last.get(publisher, _NO_ORDER)
+        last, earlier = self.last.get(publisher, _NO_ORDER), self._earlier[publisher].copy()
+        while last[1] and last[0] >= position:
+            last = earlier.pop() if earlier else _NO_ORDER
         # The subscriber may have begun after the jump.
         leaves_its_epoch = self.positions.get(publisher, 0) - start > MAX_UNCONFIRMED
         must_resubscribe = leaves_its_epoch or len(jumps) < len(self._jumps[publisher])
         self._recent[publisher].truncate(start, len(tail))
         abandoned |= marks
         self.positions[publisher], self._jumps[publisher] = position, jumps
-        self.last[publisher] = last if last[0] < position else _NO_ORDER
+        self.last[publisher], self._earlier[publisher] = last, earlier
         self.must_resubscribe, self._abandoned[publisher] = must_resubscribe, abandoned
         if publisher in self.confirmed and position < self.confirmed[publisher]:
             self.confirmed[publisher] = position

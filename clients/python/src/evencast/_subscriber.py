@@ -59,7 +59,7 @@ class Subscriber:
         self._clock, greeted_ns, early = NodeClock(), time.monotonic_ns(), []
         if self._cursor.venue not in (None, venue := connection.welcome.venue):
             raise Rejected(f"the cursor is of the venue {self._cursor.venue!r}, but the node is of {venue!r}")
-        history = _wire.history(venue, self._cursor.last)
+        history = _wire.history(venue, self._cursor.begin_subscription())
         copies = _wire.copies(self._cursor.unknown())
         connection.send(_wire.steady() + copies + history + request)
         while not isinstance(message := connection.receive(), _wire.Subscribed):
@@ -150,8 +150,15 @@ class Subscriber:
                     is_wanted = not self._prefixes or event.data.startswith(self._prefixes)
                     is_news = self._cursor.admit_order(event) and is_wanted
                 elif isinstance(event, Abandoned):
-                    self._withdraw(event)
+                    if widened := self._cursor.widen(event):
+                        self._disconnect()
+                    self._withdraw(widened or event)
                     del link.messages[0]
+                    return self._next_withdrawal()
+                elif isinstance(event, Gap) and (doubted := self._cursor.doubt(event)):
+                    wider = Gap(event.publisher, doubted.start, event.end)
+                    self._withdraw(doubted)
+                    link.messages[0] = wider
                     return self._next_withdrawal()
                 else:
                     self._wants_time |= self._should_ask_time(event)
@@ -236,7 +243,7 @@ class Subscriber:
     def _adopt(self, connection: Connection | None) -> None:
         if connection:
             self._clock.handle_reconnection()
-            history = _wire.history(connection.welcome.venue, self._cursor.last)
+            history = _wire.history(connection.welcome.venue, self._cursor.begin_subscription())
             connection.output += _wire.steady() + _wire.ask_time(self._now_ns())
             connection.output += _wire.copies(self._cursor.unknown()) + _wire.select(None, self._prefixes)
             connection.output += history + _wire.subscribe(self._cursor.positions)

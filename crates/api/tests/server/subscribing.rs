@@ -570,7 +570,9 @@ async fn a_gap_does_not_hide_an_abandonment() {
     for has_followed_a_lost_epoch in [false, true] {
         let (rig, mut chain) = (Rig::unix(), Chain::new(1));
         let mut subscriber = subscribe(&rig, Start::Now).await;
-        rig.append(handed_over(chain.open(100, [1], b"x")));
+        let stands = chain.open(100, [1], b"x");
+        rig.append(handed_over(stands.clone()));
+        rig.tape(&stands);
         let first = if has_followed_a_lost_epoch { 500 } else { 101 };
         rig.append(handed_over(chain.clone().open(first, [2], b"x")));
         expect(&mut subscriber, [(1, false), (2, false)]).await;

@@ -28,9 +28,11 @@ const UNCONFIRMED_BYTES: usize = 12 << 20;
 const WRITERS_BYTES: usize = 12 << 20;
 const ABANDONED_BYTES: usize = 8 << 20;
 const SUPERSEDED_BYTES: usize = 4 << 20;
+const EARLIER_BYTES: usize = 1 << 20;
 
 /// The most text that each entry takes.
 const MARK_BYTES: usize = 27;
+const BATCH_BYTES: usize = 32;
 const STRETCH_BYTES: usize = 80;
 const PIECE_BYTES: usize = 128;
 const WRITER_KEY_BYTES: usize = 66;
@@ -67,6 +69,7 @@ impl Cursor {
             }
         }
         cursor.has_stepped_back = false;
+        cursor.begin_subscription();
         Ok(cursor)
     }
 
@@ -84,6 +87,12 @@ impl Cursor {
         let halve_abandoned =
             |it: &mut Stream| it.abandoned = it.abandoned.iter().copied().skip(1).step_by(2).collect();
         fit_each(&mut self.streams, ABANDONED_BYTES, |it| MARK_BYTES * it.abandoned.len(), halve_abandoned);
+        fit_each(
+            &mut self.streams,
+            EARLIER_BYTES,
+            |it| BATCH_BYTES * it.earlier.len(),
+            |it| it.earlier.halve(),
+        );
 
         let copies = &mut self.copies;
         let halve_pieces = |it: &mut Pieces| {
@@ -117,7 +126,7 @@ impl Cursor {
     /// About how much memory it takes.
     pub fn heap_bytes(&self) -> usize {
         let stream = |it: &Stream| {
-            let marks = it.recent.len() + 2 * it.abandoned.len();
+            let marks = it.recent.len() + 2 * (it.abandoned.len() + it.earlier.len());
             2 * size_of::<Stream>() + size_of::<Mark>() * marks + STRETCH_BYTES * it.recent.stretches()
         };
         let lists = self.copies.unconfirmed.values().chain(self.copies.superseded.values());

@@ -2,6 +2,7 @@
 
 mod bookmark;
 mod copies;
+mod links;
 mod mark;
 mod pieces;
 mod recent;
@@ -20,6 +21,7 @@ use rustc_hash::FxHashMap;
 use crate::{Event, History, LastOrder, Order, Positions};
 pub use bookmark::{MOST_BOOKMARK_BYTES, events_between_bookmarks};
 use copies::Copies;
+use links::Earlier;
 use mark::{Mark, mark};
 use recent::{MAX_UNCONFIRMED, Recent};
 pub use saved::CursorError;
@@ -41,6 +43,9 @@ struct Stream {
     next: u64,
     /// By this a node tells whether it has the same orders before `next`.
     last: Option<LastOrder>,
+    earlier: Earlier,
+    /// The node of this subscription has shown an order since it was told `last`, and so has the same chain.
+    is_compared: bool,
     /// The orders below this number are on the tape. Unknown until a node has said so.
     confirmed: Option<u64>,
     recent: Recent,
@@ -113,7 +118,7 @@ impl Cursor {
             stream.unrecorded = next;
         }
         stream.confirmed.take_if(|_| stream.next != next);
-        (stream.next, stream.last) = (next, None);
+        (stream.next, stream.last, stream.earlier) = (next, None, Earlier::default());
     }
 
     /// Puts one publisher at `next`, past orders that a filter left out, unless it is further already.
@@ -137,6 +142,7 @@ impl Cursor {
         for (&publisher, &end) in ends {
             let stream = self.stream(publisher);
             stream.confirmed = stream.confirmed.max(Some(end));
+            stream.earlier.confirm(end);
             self.copies.confirm(publisher, end);
         }
     }
@@ -177,6 +183,7 @@ impl Cursor {
             Event::Gap { publisher, to, .. } => {
                 let stream = self.stream(publisher);
                 (stream.next, stream.last, stream.confirmed) = (to, None, Some(to));
+                stream.earlier = Earlier::default();
             }
             Event::Restart { publisher, next } => {
                 self.stream(publisher).jump(next);
@@ -205,7 +212,8 @@ impl Cursor {
     /// True, once, if the last event calls for a new subscription from [`positions`](Self::positions).
     ///
     /// A publisher that loses two disks in a row can build on orders that its first restart passed
-    /// over. A subscriber that followed that restart has yet to see them, and only it knows so.
+    /// over. A subscriber that followed that restart has yet to see them, and only it knows so. See also
+    /// [`widen`](Self::widen).
     pub fn must_resubscribe(&mut self) -> bool {
         std::mem::take(&mut self.has_stepped_back)
     }
@@ -226,7 +234,14 @@ impl Stream {
             return false;
         }
         self.next = order.sequence.saturating_add(1);
-        self.last = order.batch.map(|batch| LastOrder { sequence: order.sequence, batch });
+        let last = order.batch.map(|batch| LastOrder { sequence: order.sequence, batch });
+        if let Some(before) = std::mem::replace(&mut self.last, last)
+            && Some(before.batch) != order.batch
+            && self.confirmed.is_some_and(|end| end <= before.sequence)
+        {
+            self.earlier.push(before);
+        }
+        self.is_compared = true;
         let mark = mark(order);
         // A repeat is remembered too, since it can be abandoned in its turn.
         self.recent.push(order, mark);
@@ -251,7 +266,9 @@ impl Stream {
             self.next = self.next.min(start);
         }
         self.unrecorded = self.unrecorded.min(self.next);
-        self.last.take_if(|last| last.sequence >= self.next);
+        if self.last.is_some_and(|last| last.sequence >= self.next) {
+            self.last = self.earlier.go_back(self.next);
+        }
         self.confirmed = self.confirmed.map(|end| end.min(self.next));
         let tail = self.recent.split_off(from);
         if self.abandoned.len() + tail.len() > 2 * MAX_UNCONFIRMED {
@@ -405,6 +422,46 @@ mod tests {
         let mut cursor = Cursor::unread_before([(PUBLISHER, 9)].into());
         cursor.enter("venue");
         assert!(Cursor::load(&cursor.save()).unwrap().unknown().is_empty());
+    }
+
+    /// Orders 10 to 15, two to a batch, of which the first two are confirmed.
+    fn resumed_with_three_batches() -> Cursor {
+        let mut cursor = Cursor::unread_before([(PUBLISHER, 10)].into());
+        cursor.confirm(&[(PUBLISHER, 10)].into());
+        for sequence in 10..16 {
+            let Event::Order(order) = order(sequence, sequence.into(), 0) else { unreachable!() };
+            let batch = Some(crate::BatchHash(u128::from(sequence / 2)));
+            assert!(cursor.is_new(&Event::Order(Order { batch, ..order })));
+        }
+        cursor.confirm(&[(PUBLISHER, 12)].into());
+        assert!(cursor.save_brief().contains(r#""earlier":"AAAAAAAAAA0AAAAAAAAAAAAAAAAAAAAG""#));
+        Cursor::load(&cursor.save_brief()).unwrap()
+    }
+
+    /// 207.3. The Python package's tests tell the same story.
+    #[test]
+    fn a_node_is_made_to_compare_the_orders_that_its_abandonment_leaves() {
+        // Where the node's abandonment begins and where the cursor's, and the order that is then compared.
+        for (from, start, last) in [(14, 14, Some(13)), (15, 14, Some(13)), (13, 12, None), (12, 12, None)] {
+            let mut cursor = resumed_with_three_batches();
+            assert_eq!((cursor.widen(PUBLISHER, from), cursor.must_resubscribe()), (start, from > 12));
+            cursor.admit(&mut Event::Abandoned { publisher: PUBLISHER, from: start, to: 16 });
+            assert_eq!(cursor.history("venue".into()).last.get(&PUBLISHER).map(|it| it.sequence), last);
+        }
+        let mut cursor = resumed_with_three_batches();
+        cursor.is_new(&order(16, 16, 0));
+        assert_eq!((cursor.widen(PUBLISHER, 15), cursor.must_resubscribe()), (15, false));
+    }
+
+    /// The same.
+    #[test]
+    fn a_gap_takes_the_unconfirmed_orders_before_it_along() {
+        let (mut cursor, publisher) = (resumed_with_three_batches(), PUBLISHER);
+        let wider =
+            [Event::Abandoned { publisher, from: 12, to: 16 }, Event::Gap { publisher, from: 12, to: 90 }];
+        assert_eq!(cursor.divide_gap(publisher, 16, 90), wider);
+        cursor.confirm(&[(publisher, 16)].into());
+        assert_eq!(cursor.divide_gap(publisher, 16, 90), [Event::Gap { publisher, from: 16, to: 90 }]);
     }
 
     #[test]

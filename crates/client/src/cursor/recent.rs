@@ -54,6 +54,13 @@ impl Recent {
         self.stretches.front().map(|stretch| stretch.first)
     }
 
+    /// Whether it has an order with one of these numbers.
+    pub fn has_any(&self, numbers: std::ops::Range<u64>) -> bool {
+        let end = |it: &Stretch| it.first.saturating_add(it.orders.len() as u64);
+        let mut later = self.stretches.iter().rev().take_while(|it| end(it) > numbers.start);
+        later.any(|it| it.first.max(numbers.start) < end(it).min(numbers.end))
+    }
+
     pub fn push(&mut self, order: &Order, mark: Mark) {
         let (mut second, mut likely_orders) = (order.instant.as_nanos() / 1_000_000_000, 1);
         let mut is_new_second = true;

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::bookmark::MOST_PACKED_PIECES;
 use super::copies::{ByPublisher, Copies, MOST_SUPERSEDED};
+use super::links::Earlier;
 use super::mark::{Mark, marks};
 use super::pieces::Packed;
 use super::recent::Recent;
@@ -85,6 +86,8 @@ struct Memory<'a> {
     holder: Option<u32>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     last: Option<LastOrder>,
+    #[serde(default, skip_serializing_if = "Earlier::is_empty")]
+    earlier: Cow<'a, Earlier>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     confirmed: Option<u64>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -116,10 +119,19 @@ impl Cursor {
             let Stream { holder, last, confirmed, .. } = *stream;
             let (jumps, abandoned) =
                 (Cow::Borrowed(&stream.jumps), stream.abandoned.iter().copied().collect());
-            let unrecorded = stream.unrecorded_end();
+            let (unrecorded, earlier) = (stream.unrecorded_end(), Cow::Borrowed(&stream.earlier));
             (
                 publisher,
-                Memory { jumps, abandoned, recent: keep(stream), holder, last, confirmed, unrecorded },
+                Memory {
+                    jumps,
+                    abandoned,
+                    recent: keep(stream),
+                    holder,
+                    last,
+                    earlier,
+                    confirmed,
+                    unrecorded,
+                },
             )
         });
         let saved = Saved {
@@ -158,14 +170,14 @@ impl Cursor {
         let shown = ShownTurns::load(saved.writers, saved.forgotten);
         let copies = Copies { shown, unconfirmed, superseded, is_node_level: false };
         let mut cursor = Self { venue: saved.venue, copies, ..Self::unread_before(saved.cursor) };
-        for (publisher, Memory { jumps, abandoned, recent, holder, last, confirmed, unrecorded }) in
+        for (publisher, Memory { jumps, abandoned, recent, holder, last, earlier, confirmed, unrecorded }) in
             saved.memory
         {
             if jumps.len() > MAX_JUMPS {
                 return Err(CursorError::TooLarge("jumps"));
             }
             let stream = cursor.stream(publisher);
-            stream.unrecorded = unrecorded.unwrap_or(0);
+            (stream.unrecorded, stream.earlier) = (unrecorded.unwrap_or(0), earlier.into_owned());
             (stream.jumps, stream.recent, stream.confirmed) =
                 (jumps.into_owned(), recent.into_owned(), confirmed);
             (stream.abandoned, stream.holder, stream.last) = (BTreeSet::from_iter(abandoned), holder, last);

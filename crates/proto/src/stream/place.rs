@@ -79,7 +79,7 @@ impl<L: Store> Streams<L> {
     /// The chain is about to pass from its head to `end`.
     pub(super) fn note_gap(&mut self, context: &mut Context, publisher: NodeId, end: Sequence) {
         context.counters.gaps += 1;
-        let (hole, unproven) = (self.head(publisher).end + 1..=end, self.doubt_before_gap(publisher, end));
+        let (hole, unproven) = (self.head(publisher).end + 1..=end, self.doubt_before_gap(publisher));
         let word = Word { whole_from: end, unproven, ..self.word(publisher) };
         for seam in Vec::from_iter(self.seams(publisher).filter(|it| hole.contains(&it.next))) {
             self.give_word(Word { missed: seam.jump(), ..word });

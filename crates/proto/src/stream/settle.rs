@@ -26,8 +26,6 @@ pub(super) struct Settled {
     closure: Option<Closure>,
     /// Those that this node had not passed when it was told of them.
     seams: Vec<Seam>,
-    /// The cut that told of the first of those had none that this node had passed.
-    may_lack_seams: bool,
 }
 
 impl<L: Store> Streams<L> {
@@ -144,22 +142,13 @@ impl<L: Store> Streams<L> {
     /// Takes the seams that a cut keeps: each chain's latest, in order.
     pub fn add_seams(&mut self, all: &[(NodeId, Seam)]) {
         for kept in all.chunk_by(|a, b| a.0 == b.0) {
-            let (publisher, oldest) = kept[0];
+            let publisher = kept[0].0;
             let head = self.streams.get(publisher.index()).map_or(Sequence::ZERO, |it| it.head.end);
-            let Settled { seams, may_lack_seams, .. } = self.settled.entry(publisher).or_default();
+            let seams = &mut self.settled.entry(publisher).or_default().seams;
             seams.retain(|it| it.next > head);
-            if seams.is_empty() {
-                *may_lack_seams = oldest.next > head;
-            }
             let known = seams.last().map_or(head, |it| it.next);
             seams.extend(kept.iter().map(|it| it.1).filter(|it| it.next > known));
         }
-    }
-
-    /// The first seam past the head, if there may be earlier ones that no cut has told of.
-    pub(super) fn seam_past_unknown_ones(&self, publisher: NodeId) -> Option<Seam> {
-        let settled = self.settled.get(&publisher).filter(|it| it.may_lack_seams)?;
-        settled.seams.first().copied().filter(|it| it.next > self.head(publisher).end)
     }
 
     pub(super) fn seams(&self, publisher: NodeId) -> impl Iterator<Item = Seam> {

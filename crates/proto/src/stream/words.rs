@@ -4,7 +4,6 @@ use evencast_types::{NodeId, Sequence};
 
 use super::Streams;
 use crate::jumps::Jump;
-use crate::publish::publisher::MAX_UNCONFIRMED;
 use crate::store::{Record, Store, Word};
 
 impl<L: Store> Streams<L> {
@@ -22,13 +21,11 @@ impl<L: Store> Streams<L> {
         }
     }
 
-    /// The unproven tail, if the gap up to `end` may hold an opening older than those that the tape's cut keeps. Each
-    /// opening jumps farther than a tail is long.
-    pub(super) fn doubt_before_gap(&self, publisher: NodeId, end: Sequence) -> Jump {
-        let (unproven, head) = (self.word(publisher).unproven, self.head(publisher).end);
-        let seam = self.seam_past_unknown_ones(publisher);
-        let may_hide_opening = seam.is_some_and(|it| it.last.end.min(end).since(head) > MAX_UNCONFIRMED);
-        if unproven.to == head + 1 && may_hide_opening { unproven } else { Jump::default() }
+    /// The unproven tail, if the chain still ends with it. Across a gap no hash leads back there, and the tape may have
+    /// abandoned it or taken another version.
+    pub(super) fn doubt_before_gap(&self, publisher: NodeId) -> Jump {
+        let unproven = self.word(publisher).unproven;
+        if unproven.to == self.head(publisher).end + 1 { unproven } else { Jump::default() }
     }
 
     pub fn give_word(&mut self, word: Word) {

@@ -10,7 +10,7 @@ use evencast_types::{Now, Refusal, Roster, Rules, Sequence};
 use crate::faults::{heal, replace_disk, split};
 use crate::keys::revoke;
 use crate::net::{Net, id, member, ms, roster};
-use crate::withdrawals::{batch, send_copy};
+use crate::withdrawals::{batch, head, send_copy};
 
 #[test]
 fn a_first_order_that_is_lost_with_its_disk_is_settled_though_no_other_follows() {
@@ -278,4 +278,27 @@ fn a_new_disk_takes_no_stray_whose_jump_is_older_than_those_that_the_cut_keeps()
         net.run(ms(20_000));
         assert_eq!((held.len(), net.handed_over(6, 0)), (2, [&held[..1], &later[7..]].concat()), "{starts}");
     }
+}
+
+/// 207.2.
+#[test]
+fn a_version_that_has_lost_is_given_to_nobody_from_before_a_gap() {
+    let mut net = Net::new(7, 2).started();
+    net.publish(0, 1, 10, ms(500));
+    let previous = head(&mut net, 1);
+    split(&mut net, &[&[0, 1], &[2, 3, 4, 5, 6]]);
+    let lost = batch(&net, previous, previous.end, b"buy 10");
+    send_copy(&mut net, 1, &lost);
+    net.run(ms(45));
+    split(&mut net, &[&[0, 2, 3, 4, 5, 6]]);
+    let held = net.handed_over(1, 0);
+    let later = net.publish(0, 10, 10, ms(100));
+    net.run(ms(1000));
+    net.wrap_logs([0, 2, 3, 4, 5, 6], 3);
+    heal(&mut net);
+    net.run(ms(10_000));
+    replace_disk(&mut net, 6);
+    net.run(ms(20_000));
+    assert_eq!((held.len(), held[1].0), (2, later[0].0));
+    assert_eq!(net.handed_over(6, 0), [&held[..1], &later[7..]].concat());
 }

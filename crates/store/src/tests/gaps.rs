@@ -268,3 +268,28 @@ fn batches_that_may_have_been_abandoned_in_a_gap_are_given_to_nobody_until_a_has
     assert!(resume(&mut log, &all) == batches);
     assert!(chain(&log, publisher, Sequence::ZERO) == batches);
 }
+
+/// 207.2.
+#[test]
+fn a_batch_that_fills_the_gap_does_not_lead_to_another_version_with_the_same_end() {
+    use evencast_batch::jumps::Jump;
+    use evencast_batch::store::Word;
+    let [mut stands, mut lost] = [(); 2].map(|()| Script::default());
+    let [whole, dir] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let (mut log, mut peers, publisher) =
+        (open(dir.path(), AMPLE_BYTES), open(whole.path(), AMPLE_BYTES), NodeId(1));
+    stands.extend(&mut peers, 1, 500, 20);
+    lost.extend(&mut log, 1, 500, 5);
+    lost.extend(&mut log, 1, 501, 1);
+    let (batches, stray) = (stands.chain(publisher), lost.chain(publisher)[5].clone());
+    let end = |at: usize| batches[at].header().end();
+    assert!(stray.header().end() == end(5) && lost.chain(publisher)[..5] == batches[..5]);
+    let unproven = Jump { from: end(4), to: end(5) + 1 };
+    log.append(Record::Word(Word { publisher, whole_from: end(14), unproven, ..Word::default() }));
+    stands.records[15..].iter().for_each(|record| log.append(record.clone()));
+    for _ in 0..2 {
+        let replay = log.reader().replay(|_| Sequence::ZERO).asking_peers();
+        let shown = batches_of(&follow_among(replay, &mut log, &stands), publisher);
+        assert!(shown.ends_with(&batches[6..]) && !shown.contains(&stray));
+    }
+}
