@@ -1,6 +1,6 @@
-# 205.2: An order's time of arrival can lie before it was sent (open, no test in CI)
+# 205.2: An order's time of arrival can lie before it was sent
 
-A model found it on real daemons of 9908af50, and 8faa7a69 has it too. `tests/open_bugs/host_finds/an-order-arrives-before-it-was-sent.py` shows it.
+A model found it on real daemons of 9908af50, and 8faa7a69 has it too.
 
 The promise: an order's `arrived_ns` is "when it became readable here".
 
@@ -8,6 +8,8 @@ The promise: an order's `arrived_ns` is "when it became readable here".
 
 **Nobody reads early.** No subscriber had any of these orders before its instant. Only the stamp is wrong, but a firm that compares stamps would take it for a head start.
 
-**The likely cause, by reading.** `Streams::drain` in crates/proto/src/stream/place.rs hands over the batches that waited behind a hole with the stamp of the datagram that filled it. A node that is behind reads timed copies before repair's answers, so that datagram can be older than the batches that it frees. `arrival` is judged by the same stamp, and so is `expired`, which could then be missing. That was not run.
+**The cause.** `Streams::drain` in crates/proto/src/stream/place.rs hands over the batches that waited behind a hole with the stamp of the datagram that filled it. A node that is behind reads timed copies before repair's answers, so that datagram can be older than the batches that it frees. `arrival` is judged by the same stamp, and so is `expired`, which could then be missing. That was not run.
 
-**A possible fix.** Keep each waiting batch's own stamp, and hand it over with the later of the two, as `Gathering::readable_at` does for shares.
+**The fix.** Each chain remembers the latest arrival of a batch that had to be placed, and hands nothing over with an earlier stamp. That is simpler than a stamp for each waiting batch, and as true, since the node had read that later datagram first. A timed copy that follows its chain's head does not pass there.
+
+**The test** is `a_batch_that_waited_behind_a_hole_is_not_stamped_before_its_own_arrival`.

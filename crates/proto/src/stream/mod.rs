@@ -47,6 +47,8 @@ struct Stream {
     /// The end of what followers may be told about.
     named: Sequence,
     named_at: Instant,
+    /// The latest arrival of a batch that had to be placed.
+    placed_at: Instant,
     allowance: Allowance,
 }
 

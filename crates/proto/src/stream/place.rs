@@ -109,6 +109,10 @@ impl<L: Store> Streams<L> {
         if ((barred || self.is_stranded(&header)) && !checked.is_final) || header.end() <= head.end {
             return;
         }
+        // A node that is behind reads out of turn, so what fills a hole can be older than what waits behind it.
+        let placed_at = &mut self.streams[publisher.index()].placed_at;
+        *placed_at = now.mono.max(*placed_at);
+        let now = Now { mono: *placed_at, wall: now.wall_at(*placed_at) };
         if previous.end > head.end {
             context.counters.dropped_no_room += if self.walks.contains_key(&publisher) {
                 self.waiting.insert(checked)

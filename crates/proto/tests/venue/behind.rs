@@ -1,7 +1,7 @@
 //! What a node does differently while its datagrams wait.
 
-use evencast_proto::wire::Frame;
-use evencast_proto::{MAX_DATAGRAM_BYTES, Mark, Output};
+use evencast_proto::wire::{Frame, Piece};
+use evencast_proto::{MAX_DATAGRAM_BYTES, Mark, Output, Record};
 use evencast_types::{Now, OrderId};
 
 use crate::net::{Net, id, ms};
@@ -63,4 +63,33 @@ fn a_node_that_keeps_up_books_nothing_ahead() {
     sign(&mut net, 1);
     let now = net.clock(0);
     assert!(net.core(0).poll_burst_ahead(now).is_none());
+}
+
+#[test]
+fn a_batch_that_waited_behind_a_hole_is_not_stamped_before_its_own_arrival() {
+    let mut net = Net::new(7, 1).started();
+    net.run(ms(1000));
+    net.passes = Box::new(|_, to| to != 0);
+    for order_id in [1, 2] {
+        net.submit(1, order_id, b"order").unwrap();
+        net.run(ms(100));
+    }
+    let last_two = |net: &Net, node| {
+        let batches = net.records(node).iter().rev().filter_map(|it| match it {
+            Record::Batch { batch, arrived, .. } => Some((batch.clone(), *arrived)),
+            _ => None,
+        });
+        Vec::from_iter(batches.take(2))
+    };
+    let (sent, now) = (last_two(&net, 1), net.clock(0));
+    for ((batch, _), waited) in sent.iter().zip([ms(0), ms(30)]) {
+        let frames = Frame::Copy { piece: Piece::cut(batch).next().unwrap() }.to_bytes();
+        let mut datagram = [0; MAX_DATAGRAM_BYTES];
+        let (_, length) = net.core(1).seal(id(0), &frames, &mut datagram).unwrap();
+        let arrived = Now { mono: now.mono - waited, wall: now.wall - waited };
+        net.core(0).handle_datagram(arrived, &mut datagram[..length]);
+        while net.core(0).poll_output(now).is_some() {}
+    }
+    let (second, arrived) = &last_two(&net, 0)[0];
+    assert_eq!((second.header(), *arrived), (sent[0].0.header(), now.wall));
 }
