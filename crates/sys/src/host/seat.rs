@@ -29,6 +29,8 @@ const SHARED_CORES: usize = 2;
 const REVIEW_EVERY: Duration = Duration::from_millis(100);
 /// It lets go of a core for which it has waited for more than one part in so many of the time.
 const WAITING_ONE_PART_IN: u32 = 50;
+/// A thread that cannot run cannot let go, so [`sweep`] ends a hold that has had no review for this long.
+const HOLD_LAPSES_AFTER: Duration = Duration::from_millis(300);
 /// It stays free for twice as long each time, up to this, so it seldom holds a core on a machine that has none to spare.
 const LONGEST_FREEDOM: Duration = Duration::from_secs(60);
 
@@ -37,14 +39,20 @@ struct Room {
     seat: Option<(Pid, usize)>,
     /// While it holds on to that core: all that it may use.
     held_from: Option<CpuSet>,
+    reviewed_at: Instant,
     /// Each leaves before it ends, since another process may then be given its id.
     enrolled: Vec<Pid>,
     /// Those of them that [keep apart](keep_apart), each with its core.
     apart: Vec<(Pid, usize)>,
 }
 
-static ROOM: Mutex<Room> =
-    Mutex::new(Room { seat: None, held_from: None, enrolled: Vec::new(), apart: Vec::new() });
+static ROOM: Mutex<Room> = Mutex::new(Room {
+    seat: None,
+    held_from: None,
+    reviewed_at: Instant::ZERO,
+    enrolled: Vec::new(),
+    apart: Vec::new(),
+});
 
 fn room() -> MutexGuard<'static, Room> {
     ROOM.lock().expect("no thread panics with the lock")
@@ -94,7 +102,9 @@ impl Seat {
             room.seat = Some((gettid(), core));
             if let Some(place) = room.apart.iter().position(|it| it.1 == core) {
                 let (thread, _) = room.apart.swap_remove(place);
-                room.set_apart(thread);
+                if is_on_only(thread, core) {
+                    room.set_apart(thread);
+                }
             }
             self.cleared = room.clear(room.enrolled.iter().copied()).map(|()| core);
             self.rested_at = self.rested_at.max(now) + (clock::mono() - now) * CLEARING_ONE_PART_IN;
@@ -108,7 +118,7 @@ impl Seat {
     fn review(&mut self, now: Instant, core: usize) -> Option<()> {
         let mut room = ROOM.try_lock().ok()?;
         let (then, before) = self.reviewed;
-        self.reviewed.0 = now;
+        (self.reviewed.0, room.reviewed_at) = (now, now);
         self.reviewed.1 = self.waited()?;
         let waited = self.reviewed.1.saturating_sub(before);
         if !self.hold.is_wanted(now, now - then, waited, room.held_from.is_some()) {
@@ -143,7 +153,14 @@ impl Room {
     fn all_cores(&self) -> Option<CpuSet> {
         let (seated, core) = self.seat?;
         let its = sched_getaffinity(seated).ok()?;
-        Some(self.held_from.filter(|_| Some(its) == only(core)).unwrap_or(its))
+        Some(self.held_from.filter(|_| Some(its) == only(core) && !self.is_crowded()).unwrap_or(its))
+    }
+
+    /// No enrolled thread inherits a hold. So if all of them have just the seat's core, somebody else has put them there.
+    fn is_crowded(&self) -> bool {
+        let Some((seated, core)) = self.seat else { return false };
+        let mut others = self.enrolled.iter().filter(|&&it| it != seated).peekable();
+        others.peek().is_some() && others.all(|&it| is_on_only(it, core))
     }
 
     fn hold(&mut self) -> Option<()> {
@@ -187,8 +204,9 @@ impl Room {
             lacking.map(|&core| whole.set(core)).count() <= 1 && whole == all
         };
         for thread in threads.filter(|&it| it != seated) {
+            let has_inherited = |its| Some(its) == inherited && !self.enrolled.contains(&thread);
             if sched_getaffinity(thread)
-                .is_ok_and(|its| its != others && (is_ours(its) || Some(its) == inherited))
+                .is_ok_and(|its| its != others && (is_ours(its) || has_inherited(its)))
             {
                 let _ = sched_setaffinity(thread, &others);
             }
@@ -212,8 +230,8 @@ pub fn enrol() {
     thread_local! {
         static ENROLMENT: Enrolment = {
             let (mut room, me) = (room(), gettid());
-            room.enrolled.push(me);
             room.clear(std::iter::once(me));
+            room.enrolled.push(me);
             Enrolment(me)
         };
     }
@@ -242,9 +260,15 @@ pub fn spawn<T: Send + 'static>(
     })
 }
 
-/// Moves the threads that seldom run, and so have not enrolled. It takes up to a millisecond.
+/// Moves the threads that seldom run, and so have not enrolled, and frees a seated thread that is starved. It takes up to a millisecond.
 pub fn sweep() {
-    let is_taken = room().seat.is_some();
+    let is_taken = {
+        let mut room = room();
+        if clock::mono() > room.reviewed_at + HOLD_LAPSES_AFTER {
+            room.let_go();
+        }
+        room.seat.is_some()
+    };
     let Some(Ok(threads)) = is_taken.then(|| std::fs::read_dir("/proc/self/task")) else { return };
     for thread in threads.flatten().filter_map(|it| own_id(&it.path())) {
         room().clear(std::iter::once(thread));
@@ -263,7 +287,11 @@ fn only(core: usize) -> Option<CpuSet> {
     set.set(core).ok().map(|()| set)
 }
 
-fn cores_of(set: &CpuSet) -> impl Iterator<Item = usize> {
+fn is_on_only(thread: Pid, core: usize) -> bool {
+    sched_getaffinity(thread).ok() == only(core)
+}
+
+pub(super) fn cores_of(set: &CpuSet) -> impl Iterator<Item = usize> {
     (0..CpuSet::count()).filter(|&core| set.is_set(core) == Ok(true))
 }
 
@@ -289,6 +317,35 @@ mod tests {
         let work = move || while tell.send(gettid()).is_ok() {};
         let thread = if enrols { spawn("enrolled", work).unwrap() } else { std::thread::spawn(work) };
         (told.recv().unwrap(), told, thread)
+    }
+
+    fn take_hold(seat: &mut Seat) -> usize {
+        seat.keep(clock::mono());
+        while room().held_from.is_none() && cores(gettid()).len() > 1 {
+            (seat.reviewed.0, seat.rested_at) = Default::default();
+            seat.keep(clock::mono());
+        }
+        room().seat.unwrap().1
+    }
+
+    #[test]
+    fn a_process_that_is_pinned_to_the_held_core_stays_there() {
+        let (mut seat, others) = (Seat::default(), [start(true), start(true), start(false)]);
+        let threads = Vec::from_iter(others.iter().map(|it| it.0).chain([gettid()]));
+        let core = take_hold(&mut seat);
+        threads.iter().for_each(|&it| place(it, &[core]));
+        sweep();
+        drop(seat);
+        assert_eq!(Vec::from_iter(threads.into_iter().map(cores)), [[core]; 4]);
+    }
+
+    #[test]
+    fn a_thread_that_no_longer_gets_to_run_is_freed_of_its_hold() {
+        let (all, mut seat) = (cores(gettid()), Seat::default());
+        take_hold(&mut seat);
+        room().reviewed_at = clock::mono() - HOLD_LAPSES_AFTER;
+        sweep();
+        assert_eq!(cores(gettid()), all);
     }
 
     #[test]
@@ -329,16 +386,11 @@ mod tests {
         assert!(!room().enrolled.contains(&enrolled.0));
 
         seat = Seat::default();
-        let take_hold = |seat: &mut Seat| {
-            while room().held_from.is_none() && all.len() > 1 {
-                (seat.reviewed.0, seat.rested_at) = Default::default();
-                seat.keep(clock::mono());
-            }
-            room().seat.unwrap().1
-        };
-        seat.keep(clock::mono());
+        drop(pinned.1);
+        pinned.2.join().unwrap();
         let core = take_hold(&mut seat);
         let child = start(false);
+        room().reviewed_at = clock::mono() + Duration::from_secs(3600);
         sweep();
         assert_eq!((cores(me), cores(child.0)), (vec![core], without(core)));
         assert_eq!((cores(start(true).0), cores(me)), (without(core), all.clone()));
