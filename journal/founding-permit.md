@@ -17,7 +17,7 @@ Earlier entries proved that no node can tell the two cases apart, and called the
 
 | Option | Verdict |
 |---|---|
-| Only a flag, `evencast node --found` | It is kept for scripts, but not alone. A flag that stays in a unit file protects nobody, so the node warns if it is given one while its log has orders |
+| Only a flag, `evencast node --found` | It is kept for scripts, but not alone. A flag that stays in a unit file protects nobody, so [a later start refuses it](bugs/212.4-found-stays-in-the-environment.md) |
 | A permit beside the key | Backups hold it, so a restored host would bring it back |
 | **A permit in `data_dir`, which the first block spends** | It is lost with the disk, and the manual's backup leaves that directory out. `venue submit` and `venue found` write it, so the manual's commands are unchanged |
 | One clerk's permit suffices | It needs a new field on the wire, and one stale permit anywhere would undo the rule. A quorum of the clerks needs permits instead |

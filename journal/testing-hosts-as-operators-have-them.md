@@ -22,11 +22,11 @@ It found two small faults: [a node undoes its pinning](bugs/205.1-a-node-undoes-
 
 ## A rough edge
 
-The manual says what to back up, but not how to restore it. Files that root copies back without their owner stop the node, which names one unreadable file at each start. Run as root, `validate` and `doctor` pass those same files.
+The manual says what to back up, but not how to restore it. Files that root copies back without their owner stop the node, which names one unreadable file at each start. Run as root, `validate` and `doctor` pass those same files. That is now [212.2](bugs/212.2-root-passes-files-that-the-service-cannot-read.md).
 
 ## Leads that nobody has run
 
-- **Real-time priority was not tested**, since the machine refused to raise that limit. By reading, a core thread that holds its core must run in order to let go. A spinning real-time neighbour on that core could then starve it, where 8faa7a69 would be moved. `keep_apart` also moves its thread while it holds the lock that the chores and `spawn` wait for, and a pinned sender never leaves a taken core.
+- **Real-time priority was not tested**, since the machine refused to raise that limit. By reading, a core thread that holds its core must run in order to let go. A spinning real-time neighbour on that core could then starve it, where 8faa7a69 would be moved. `keep_apart` also moves its thread while it holds the lock that the chores and `spawn` wait for, and a pinned sender never leaves a taken core. A hold now [lapses](bugs/212.1-a-spinner-starves-the-held-core-thread.md).
 - A control group's cores were not changed under a running node, and no processor quota was set. By reading, a node that has held a core does not use cores that are added later.
 - systemd did not run, so the units' sandbox and `evencast-roster.path` are still untried.
 - With four cores only one sending thread is pinned. A host with many cores, and a venue of over 64 that sends straight onto the link, were not tried.

@@ -228,3 +228,17 @@ fn a_peer_whose_translator_gives_it_another_port_is_named() {
         String::from_utf8_lossy(&report).contains("\"home\" calls from the source port 30000")
     });
 }
+
+#[test]
+fn a_node_goes_by_its_interfaces_speed_and_a_higher_setting_is_warned_of() {
+    let site = Site::new(HOME, SITE);
+    site.finds("?", "link speed", "goes by 10000");
+    // No virtual interface can be slowed, so the kernel's files are stood in for.
+    site.0.shell(&format!(
+        "{PATH}; mount -t tmpfs none /sys/class/net && cd /sys/class/net && mkdir to-edge && echo 1000 > to-edge/speed &&
+         ip -n home -o link show to-edge | cut -d: -f1 > to-edge/ifindex"
+    ));
+    site.finds("ok", "link speed", "to-edge runs at 1000 Mbit/s, and this host goes by 1000");
+    site.0.shell(r"sed -i 's/^\[sender]/&\nlink_mbit_s = 10000/' home.toml");
+    site.finds("WARN", "link speed", "goes by 10000");
+}

@@ -183,6 +183,16 @@ fn joining_for_the_service_leaves_a_key_that_only_its_user_can_read() {
     }
     firms.0.shell("[ $(stat -c %a /etc/evencast/node.key.after-*) = 600 ]");
     firms.ends(0, 1, "validate --config /etc/evencast/node.toml");
+
+    // As if root had copied the files back without their owner.
+    firms.0.shell("echo evencast:x:990:990::/:/bin/false > /etc/passwd && chmod 600 /etc/evencast/node.toml");
+    for command in ["validate", "doctor"] {
+        let output = firms.0.run(&format!("{command} --config /etc/evencast/node.toml"));
+        let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        let names = "may not read /etc/evencast/node.key, /etc/evencast/node.toml";
+        assert!(!output.status.success() && said.contains(names), "{said}");
+    }
+    firms.0.shell("echo evencast:x:0:0::/:/bin/false > /etc/passwd");
 }
 
 #[test]

@@ -72,7 +72,12 @@ fn founders_that_are_handed_the_file_wait_until_each_has_a_permit_or_the_flag() 
     venue.permit(&["a"]);
     venue.wait_until_healthy("a");
     venue.publish("a", "first");
-    wait_until(|| !venue.path("a/permit").exists());
+    wait_until(|| !venue.path("a/permit").exists() && venue.path("b/founded").exists());
+
+    venue.stop("b", "TERM");
+    assert!(venue.fails("node --found --config b.toml").contains("take away --found"));
+    venue.start("b");
+    venue.wait_until_healthy("b");
 }
 
 #[test]

@@ -47,6 +47,10 @@ impl Default for ApiConfig {
 }
 
 impl ApiConfig {
+    pub(crate) fn files(&self) -> impl Iterator<Item = PathBuf> {
+        [&self.credential_file, &self.tls_certificate_file, &self.tls_key_file].into_iter().flatten().cloned()
+    }
+
     /// What clients must present, if anything, unless they have a token.
     pub fn credential(&self) -> Result<Option<String>, FileError> {
         self.credential_file.as_deref().map(read_credential).transpose()

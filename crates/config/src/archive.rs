@@ -47,6 +47,12 @@ struct Written {
 }
 
 impl ArchiveConfig {
+    /// Those that the archive reads, besides its config and its data.
+    pub fn files(&self) -> Vec<PathBuf> {
+        let of_sources = self.sources.iter().flat_map(|it| it.credential_file.iter().chain(&it.ca_file));
+        of_sources.chain([&self.venue_file]).cloned().chain(self.api.files()).collect()
+    }
+
     /// Whether the file is meant for an archive, and not for a node.
     pub fn is_at(path: &Path) -> bool {
         let table = file::read_text(path).ok().and_then(|text| text.parse::<toml::Table>().ok());

@@ -40,11 +40,12 @@ pub struct LogConfig {
     pub retention_mib: u32,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct SenderConfig {
     /// The most sending threads. With none, the node picks by its cores and the roster's size.
     pub threads: Option<u32>,
-    pub link_mbit_s: u32,
+    /// With none, the node asks the kernel.
+    pub link_mbit_s: Option<u32>,
     pub path: SendPath,
 }
 
@@ -64,9 +65,10 @@ impl Default for LogConfig {
     }
 }
 
-impl Default for SenderConfig {
-    fn default() -> Self {
-        Self { threads: None, link_mbit_s: 10_000, path: SendPath::Auto }
+impl SenderConfig {
+    /// The rate that the node goes by, if the kernel gives that speed for the interface to its peers.
+    pub fn rate_mbit_s(&self, interface_mbit_s: Option<u32>) -> u32 {
+        self.link_mbit_s.or(interface_mbit_s).unwrap_or(10_000)
     }
 }
 
@@ -129,6 +131,12 @@ impl NodeConfig {
             return Err(FileError::new(&self.key_file, cause));
         }
         Ok(secret)
+    }
+
+    /// Those that the node reads, besides its config and its data.
+    pub fn files(&self) -> Vec<PathBuf> {
+        let named = [self.key_file.clone(), self.venue_file.clone(), self.posts_file()];
+        named.into_iter().chain(self.api.files()).collect()
     }
 
     pub fn log_dir(&self) -> PathBuf {
@@ -205,11 +213,7 @@ impl WrittenSender {
     pub(crate) fn check(&self, source: Source) -> Result<SenderConfig, FileError> {
         let threads = source.within(&self.threads, "threads", 1..=64)?;
         let link_mbit_s = source.within(&self.link_mbit_s, "link_mbit_s", 1..=1_000_000)?;
-        Ok(SenderConfig {
-            threads,
-            link_mbit_s: link_mbit_s.unwrap_or(SenderConfig::default().link_mbit_s),
-            path: self.path,
-        })
+        Ok(SenderConfig { threads, link_mbit_s, path: self.path })
     }
 }
 

@@ -19,6 +19,8 @@ use crate::node::NodeConfig;
 use crate::venue::Venue;
 
 const PERMIT: &str = "permit";
+/// Is left by a run that was given its permit on the command line, once the tape has begun.
+const GIVEN_ONCE: &str = "founded";
 /// Holds the public half of the trial's key, as the node first saw it. It is empty if there was none.
 const TRIAL_SIGNER: &str = "trial-signer";
 
@@ -78,8 +80,9 @@ impl Permit {
         Self { is_given, ..self }
     }
 
-    pub fn is_given(&self) -> bool {
-        self.is_given
+    /// Whether an earlier run on this disk was [given](Self::given) its permit, and saw the tape begin.
+    pub fn was_given_before(&self) -> bool {
+        self.data_dir.join(GIVEN_ONCE).exists()
     }
 
     pub fn venue_file(&self) -> &Path {
@@ -120,6 +123,12 @@ impl Permit {
                 }
                 _ => {}
             }
+        }
+        if self.is_given && !self.was_given_before() {
+            file::replace(
+                &self.data_dir.join(GIVEN_ONCE),
+                "This node has run with --found, and refuses it now.\n",
+            )?;
         }
         Ok(())
     }

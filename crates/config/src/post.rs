@@ -48,6 +48,11 @@ struct Written {
 }
 
 impl PostConfig {
+    /// Those that the post reads, besides its config and its data.
+    pub fn files(&self) -> Vec<PathBuf> {
+        [&self.key_file, &self.venue_file].into_iter().chain(&self.credential_file).cloned().collect()
+    }
+
     /// A config with every default, whose files lie beside it.
     pub fn new(address: SocketAddrV4, owners: Vec<String>) -> Self {
         Self {

@@ -60,6 +60,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 pub use logging::{init_logging, last_words};
+pub use network::interface_towards_peers;
 pub use parts::{EstimatorSetup, Parts};
 pub use tuning::SPIN;
 
@@ -67,12 +68,12 @@ pub use tuning::SPIN;
 /// it from the main thread before any other has started.
 pub fn run(config_file: &Path, parts: Parts) -> anyhow::Result<()> {
     prepare_process();
-    let launch = evencast_sys::host::Launch::note();
     let (driver, mut chores) = start::assemble(config_file, parts)?;
-    supervise(&mut chores, || driver.run())?;
-    match chores.shared.starts_again.load(Ordering::Acquire) {
-        true => Err(anyhow::Error::new(launch.repeat()).context("the node cannot start itself again")),
-        false => Ok(()),
+    let mut launch = None;
+    supervise(&mut chores, || driver.run().map(|()| launch = Some(evencast_sys::host::Launch::note())))?;
+    match launch.filter(|_| chores.shared.starts_again.load(Ordering::Acquire)) {
+        Some(it) => Err(anyhow::Error::new(it.repeat()).context("the node cannot start itself again")),
+        None => Ok(()),
     }
 }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, anyhow};
 use evencast_config::{SendPath, SenderConfig};
 use evencast_sys::host::checks::WANTED_BUFFER_BYTES;
-use evencast_sys::host::{LinkSocket, ProbeSocket, RawSocket, Routes, UdpSocket};
+use evencast_sys::host::{Interface, LinkSocket, ProbeSocket, RawSocket, Routes, UdpSocket};
 use evencast_types::Roster;
 
 use crate::links::Links;
@@ -43,7 +43,8 @@ impl Network {
         let may_use_link =
             sender.path == SendPath::Auto && peers >= tuning::FEWEST_PEERS_ON_LINK && translation.is_none();
         let routes = open_routes();
-        let plan = tuning::plan(sender, peers, may_use_link && routes.is_some() && has_link_socket());
+        let speed = interface_towards_peers(roster, public, address).and_then(|it| it.mbit_s);
+        let plan = tuning::plan(sender, peers, may_use_link && routes.is_some() && has_link_socket(), speed);
         let plan = parts.costs.map_or(plan, |costs| Plan { costs, learns: false, ..plan });
         let plan = Plan { spin: parts.spin.unwrap_or(plan.spin), ..plan };
         let queues =
@@ -65,6 +66,16 @@ impl Network {
         let links = routes.map(|routes| Links::new(routes, Arc::clone(&wire), from));
         Ok(Self { wire, plan, probing, links, uplinks })
     }
+}
+
+/// The interface by which the host at `public`, which binds `local`, reaches most members.
+pub fn interface_towards_peers(
+    roster: &Roster,
+    public: SocketAddrV4,
+    local: SocketAddrV4,
+) -> Option<Interface> {
+    let peers = roster.members().map(|it| it.address).filter(|&it| it != public);
+    Routes::open().ok()?.busiest_link(local, peers).and_then(Interface::with_index)
 }
 
 fn bind(address: SocketAddrV4) -> anyhow::Result<UdpSocket> {

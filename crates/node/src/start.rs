@@ -68,11 +68,6 @@ pub fn assemble(config_file: &Path, parts: Parts) -> anyhow::Result<(Driver, Cho
         tracing::warn!("the disk is too small for `retention_mib`, so the node goes by {mib} in its place");
     }
     let log = open_log(config, budget, roster.name(), me, &dispatch, &signals)?;
-    if permit.is_given() && !log.reader().tail().0.is_empty() {
-        tracing::warn!(
-            "--found is only for a venue's first start; if the clerks lost their disks, it could split the venue"
-        );
-    }
     venue.remember();
     venue.update_file();
     let clocks = Clocks::new(parts.wall_step_ns);

@@ -31,12 +31,12 @@ pub fn is_large(peers: usize) -> bool {
     peers >= LARGE_VENUE_PEERS
 }
 
-pub fn plan(config: &SenderConfig, peers: usize, on_link: bool) -> Plan {
+pub fn plan(config: &SenderConfig, peers: usize, on_link: bool, interface_mbit_s: Option<u32>) -> Plan {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let threads = config.threads.unwrap_or_else(|| threads_for(peers, cores) as u32);
     let copy_ns = if on_link { LINK_COPY_NS } else { UDP_COPY_NS };
     Plan {
-        costs: WireCosts { copy_ns, threads, link_mbit_s: config.link_mbit_s },
+        costs: WireCosts { copy_ns, threads, link_mbit_s: config.rate_mbit_s(interface_mbit_s) },
         spin: SPIN,
         on_link,
         learns: true,

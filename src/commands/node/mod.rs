@@ -1,6 +1,7 @@
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
+use evencast_config::{NodeConfig, Permit};
 use evencast_node::Parts;
 
 const NODE_HELP: &str = "\
@@ -33,8 +34,8 @@ pub enum Command {
         /// The node's config
         #[arg(long, value_name = "FILE", env = "EVENCAST_CONFIG", default_value = "node.toml")]
         config: PathBuf,
-        /// For a venue's first start, in place of `evencast venue permit`. Never leave it in a unit file: founders that
-        /// had lost their disks would begin a second tape
+        /// For a venue's first start, in place of `evencast venue permit`. A later start refuses it, since founders
+        /// that had lost their disks would begin a second tape
         #[arg(long, env = "EVENCAST_FOUND", value_parser = clap::builder::BoolishValueParser::new())]
         found: bool,
     },
@@ -51,9 +52,7 @@ impl Command {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         evencast_node::init_logging()?;
         let outcome = match self {
-            Self::Node { config, found } => {
-                evencast_node::run(&config, Parts { founds: found, ..crate::commands::dice::parts() })
-            }
+            Self::Node { config, found } => run_node(&config, found),
             Self::Archive { config } => evencast_node::archive::run(&config),
         };
         if let Err(error) = outcome {
@@ -62,4 +61,16 @@ impl Command {
         }
         Ok(ExitCode::SUCCESS)
     }
+}
+
+fn run_node(config_file: &Path, founds: bool) -> anyhow::Result<()> {
+    if founds && !evencast_sys::host::is_relaunched() {
+        let config = NodeConfig::read(config_file)?;
+        anyhow::ensure!(
+            !Permit::new(&config.venue_file, &config.data_dir).was_given_before(),
+            "this node's tape has begun, so take away --found or EVENCAST_FOUND: after a lost disk it could split the \
+             venue. If the node needs a permit again, run `evencast venue permit`"
+        );
+    }
+    evencast_node::run(config_file, Parts { founds, ..crate::commands::dice::parts() })
 }

@@ -2,7 +2,6 @@
 
 use std::fs;
 use std::net::{Ipv4Addr, SocketAddrV4};
-use std::os::unix::fs::chown;
 use std::path::{self, Path, PathBuf};
 
 use anyhow::{Context, anyhow, ensure};
@@ -10,16 +9,12 @@ use evencast_config::{NodeConfig, checked_name, generate_key, read_key, write_jo
 use evencast_proto::SecretKey;
 use evencast_roster::{Applicant, Application};
 use ipnet::Ipv4Net;
-use nix::unistd::User;
 
+use super::service;
 use super::setup::ConfigArg;
 use super::text::print;
 
 pub const SIGNER_KEY: &str = "signer.key";
-/// What the systemd unit has.
-const SERVICE_USER: &str = "evencast";
-const SERVICE_CONFIG_DIR: &str = "/etc/evencast";
-const SERVICE_DATA_DIR: &str = "/var/lib/evencast";
 
 const HELP: &str = "\
 Examples:
@@ -64,7 +59,7 @@ impl Args {
         let is_new = !key_file.exists();
         let secret = key_in(&key_file)?;
         if is_new {
-            give_to_service(&key_file)?;
+            service::give_key(&key_file)?;
         }
         let signer =
             self.signer.then(|| key_in(Path::new(SIGNER_KEY))).transpose()?.map(|it| it.public().into());
@@ -106,7 +101,7 @@ pub fn request_file(name: &str) -> PathBuf {
 fn write_config(path: &Path, translated_port: Option<u16>) -> anyhow::Result<()> {
     let home = path::absolute(path)?.with_file_name("");
     fs::create_dir_all(&home).with_context(|| home.display().to_string())?;
-    let data_dir = if home == Path::new(SERVICE_CONFIG_DIR) { SERVICE_DATA_DIR } else { "data" };
+    let data_dir = if home == Path::new(service::CONFIG_DIR) { service::DATA_DIR } else { "data" };
     let mut config = NodeConfig::new("node.key", "venue.toml", data_dir);
     config.bind = translated_port.map(|port| SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, port));
     config.signed_only = true;
@@ -118,22 +113,6 @@ fn key_in(path: &Path) -> anyhow::Result<SecretKey> {
         write_key(path, &generate_key())?;
     }
     Ok(read_key(path)?)
-}
-
-/// The service runs as a user of its own. Its group will not do, because traders join that to use the Unix socket.
-fn give_to_service(key_file: &Path) -> anyhow::Result<()> {
-    if !path::absolute(key_file)?.starts_with(SERVICE_CONFIG_DIR) {
-        return Ok(());
-    }
-    let shown = key_file.display();
-    let Some(user) = User::from_name(SERVICE_USER)? else {
-        print(&format!(
-            "there is no user {SERVICE_USER:?} yet; once there is, run `chown {SERVICE_USER} {shown}`"
-        ))?;
-        return Ok(());
-    };
-    chown(key_file, Some(user.uid.as_raw()), None)
-        .with_context(|| format!("cannot let the service read {shown}"))
 }
 
 /// Where this host sits, by its own interfaces and routes.

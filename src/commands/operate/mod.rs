@@ -16,6 +16,7 @@ mod proposing;
 mod provider;
 mod rekey;
 mod review;
+pub mod service;
 pub mod setup;
 mod signing;
 pub mod status;

@@ -271,10 +271,13 @@ impl Validate {
         let found = match self.venue {
             Some(venue) => summary(&read_venue_file(&venue)?),
             None if ArchiveConfig::is_at(&self.node.config) => {
-                format!("an archive of {}", summary(&ArchiveConfig::read(&self.node.config)?.check_files()?))
+                let config = ArchiveConfig::read(&self.node.config)?;
+                super::service::check_readable(&self.node.config, config.files())?;
+                format!("an archive of {}", summary(&config.check_files()?))
             }
             None => {
                 let files = NodeFiles::read(&self.node.config)?;
+                super::service::check_readable(&self.node.config, files.config.files())?;
                 // It is no failure, or the unit would not start a node that can still trade.
                 if let Some(warning) = files.certificate_expiry().and_then(CertificateExpiry::warning) {
                     eprintln!("warning: {warning}");

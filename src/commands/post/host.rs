@@ -7,9 +7,9 @@ use std::process::ExitCode;
 use anyhow::ensure;
 use evencast_config::{PostConfig, generate_key, read_key, read_newest_venue, write_fleet_entry, write_key};
 
-use crate::commands::operate::doctor;
 use crate::commands::operate::join::Place;
 use crate::commands::operate::text::print;
+use crate::commands::operate::{doctor, service};
 
 const HELP: &str = "\
 Examples:
@@ -89,6 +89,7 @@ impl Args {
 
 fn validate(file: &Path, in_use: bool) -> anyhow::Result<()> {
     let config = PostConfig::read(file)?;
+    service::check_readable(file, config.files())?;
     let key = read_key(&config.key_file)?.public();
     let credential = config.credential()?;
     let venue = read_newest_venue(&config.venue_file, &config.data_dir)?;

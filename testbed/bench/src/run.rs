@@ -288,7 +288,7 @@ impl Stage<'_> {
 pub(crate) fn write_files(dir: &Path, cast: &Cast, edit: impl FnOnce(&mut NodeConfig)) -> anyhow::Result<()> {
     std::fs::create_dir(dir)?;
     let mut config = NodeConfig::new(dir.join("key"), dir.join("venue.toml"), dir.join("data"));
-    config.sender.link_mbit_s = LINK_MBIT_S;
+    config.sender.link_mbit_s = Some(LINK_MBIT_S);
     edit(&mut config);
     write_key(&config.key_file, &cast.venue.secret(cast.subject))?;
     write_venue(&config.venue_file, &cast.roster)?;

@@ -191,8 +191,8 @@ impl Lab {
         let netlink = Netlink::open(&hub_namespace)?;
         let wall_skew_ns = machines.wall_skew_ns();
         let threads = (machines.count() > 1).then_some(SENDERS_ON_SHARED_MACHINE);
-        let mut sender = evencast_config::SenderConfig { threads, ..Default::default() };
-        sender.link_mbit_s = setup.link_mbit_s.unwrap_or(sender.link_mbit_s);
+        let sender =
+            evencast_config::SenderConfig { threads, link_mbit_s: setup.link_mbit_s, ..Default::default() };
         let (mut members, mut attachments) = (BTreeMap::new(), Vec::new());
         for node in hosted.hosts() {
             let (network, venue) = (&cast.venue.network, &cast.venue);

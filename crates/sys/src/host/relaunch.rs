@@ -21,31 +21,42 @@ pub fn bequeath(listener: OwnedFd) {
     BEQUEATHED.lock().expect("no thread panics with the lock").push(listener);
 }
 
+fn left_by_last_run() -> Option<Vec<RawFd>> {
+    let text = std::env::var(VARIABLE).ok()?;
+    let mut numbers = text.split(' ').map_while(|it| it.parse::<RawFd>().ok());
+    (numbers.next() == Some(Pid::this().as_raw())).then(|| numbers.collect())
+}
+
+/// Whether this process has run the program before.
+pub fn is_relaunched() -> bool {
+    left_by_last_run().is_some()
+}
+
 /// What the last run of this process has bequeathed, in that order. Only the first call gets any.
 pub fn inherit() -> Vec<OwnedFd> {
     static IS_TAKEN: AtomicBool = AtomicBool::new(false);
-    let text = std::env::var(VARIABLE).unwrap_or_default();
-    let mut numbers = text.split(' ').map_while(|it| it.parse::<RawFd>().ok());
-    if numbers.next() != Some(Pid::this().as_raw()) || IS_TAKEN.swap(true, Ordering::Relaxed) {
-        return Vec::new();
-    }
+    let numbers =
+        left_by_last_run().filter(|_| !IS_TAKEN.swap(true, Ordering::Relaxed)).into_iter().flatten();
     // SAFETY: this very process has left them open across its `exec`, and they are taken once.
     let listeners = numbers.map(|it| unsafe { OwnedFd::from_raw_fd(it) });
     listeners.filter(|it| fcntl(it, FcntlArg::F_SETFD(FdFlag::FD_CLOEXEC)).is_ok()).collect()
 }
 
-/// The cores that the process was started on. A [`Seat`](super::seat::Seat) takes one of them from most threads.
+/// The cores for the next run. A [`Seat`](super::seat::Seat) takes one of the process's from most threads.
 pub struct Launch(Option<CpuSet>);
 
 impl Launch {
-    /// Call it before any thread has been placed.
+    /// Call it on the seated thread, once that has left its seat.
     pub fn note() -> Self {
         Self(sched_getaffinity(Pid::from_raw(0)).ok())
     }
 
     /// It returns only if it fails.
     pub fn repeat(self) -> io::Error {
-        if let Some(cores) = self.0 {
+        if let (Some(seated), Ok(mut cores)) = (self.0, sched_getaffinity(Pid::from_raw(0))) {
+            for core in super::seat::cores_of(&seated) {
+                let _ = cores.set(core);
+            }
             let _ = sched_setaffinity(Pid::from_raw(0), &cores);
         }
         // An upgrade may have replaced the file.

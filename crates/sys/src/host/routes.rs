@@ -158,6 +158,18 @@ impl Routes {
         targets.map(|target| exit(target).unwrap_or_default()).collect()
     }
 
+    /// The index of the interface by which most of `targets` are reached.
+    pub fn busiest_link(
+        &self,
+        from: SocketAddrV4,
+        targets: impl Iterator<Item = SocketAddrV4>,
+    ) -> Option<u32> {
+        let hops = targets.flat_map(|to| self.hops(from, to, 0, udp_flow(from, to, 0)));
+        let mut links = Vec::from_iter(hops.flatten().map(|it| it.link));
+        links.sort_unstable();
+        links.chunk_by(PartialEq::eq).max_by_key(|it| it.len()).map(|it| it[0])
+    }
+
     /// As [`Exit::steering`], for one target.
     pub fn steering(&self, from: SocketAddrV4, to: SocketAddrV4) -> Option<Uplink> {
         self.uplink(from, to).and_then(|(uplink, must_steer)| must_steer.then_some(uplink))

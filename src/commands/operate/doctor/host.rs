@@ -4,9 +4,10 @@ use std::io::{self, Write};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use evencast_config::NodeConfig;
+use evencast_config::{NodeConfig, SenderConfig};
 use evencast_node::disk_budget::{DiskBudget, free_and_held_bytes, nearest_folder};
 use evencast_node::status::Status;
+use evencast_sys::host::Interface;
 use evencast_sys::host::checks::{self, WANTED_BUFFER_BYTES};
 use indicatif::HumanBytes;
 
@@ -43,6 +44,22 @@ pub fn socket_buffers() -> io::Result<Finding> {
         "run `sudo sysctl -w net.core.rmem_max={WANTED_BUFFER_BYTES} net.core.wmem_max={WANTED_BUFFER_BYTES}`, \
          and keep it in /etc/sysctl.d"
     )))
+}
+
+pub fn link_speed(sender: &SenderConfig, interface: Option<Interface>) -> Finding {
+    let rate = sender.rate_mbit_s(interface.as_ref().and_then(|it| it.mbit_s));
+    let Some(Interface { name, mbit_s: Some(speed) }) = interface else {
+        return Grade::Unknown.seen(format!(
+            "the kernel gives none, and this host goes by {rate} Mbit/s (`sender.link_mbit_s`)"
+        ));
+    };
+    let seen = format!("{name} runs at {speed} Mbit/s, and this host goes by {rate}");
+    if rate <= speed {
+        return Grade::Good.seen(seen);
+    }
+    Grade::Warning
+        .seen(seen + ": copies would queue, and peers read them apart")
+        .fix("take `link_mbit_s` out of the config, or set it to what your provider allows")
 }
 
 pub fn timer() -> Finding {

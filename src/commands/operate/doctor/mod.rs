@@ -11,6 +11,7 @@ pub use posts::of_post;
 
 use std::process::ExitCode;
 
+use super::service;
 use super::setup::{ConfigArg, NodeFiles};
 use super::text::{print, table};
 
@@ -73,6 +74,11 @@ impl Args {
         let running = files.as_ref().ok().and_then(NodeFiles::status);
         let running = running.as_ref();
         let of_files = match &files {
+            Ok(files)
+                if let Err(error) = service::check_readable(&self.node.config, files.config.files()) =>
+            {
+                Grade::Failure.seen(format!("{error:#}"))
+            }
             Ok(_) if let Some(error) = running.and_then(|status| status.roster_error.as_ref()) => {
                 Grade::Failure
                     .seen(format!("the node does not use this venue file: {error}"))
@@ -101,7 +107,11 @@ impl Args {
         ];
         if let Ok(files) = &files {
             let network = network::Network::look(files, running);
+            let (public, bind) = (files.member.address, files.config.bind);
+            let interface =
+                evencast_node::interface_towards_peers(&files.roster, public, bind.unwrap_or(public));
             findings.extend([
+                ("link speed", Ok(host::link_speed(&files.config.sender, interface))),
                 ("disk", Ok(host::disk(&files.config, running))),
                 ("firewall, UDP", Ok(network.udp())),
                 ("firewall, ICMP", Ok(network.icmp())),

@@ -9,8 +9,8 @@ use evencast_node::post::{Status, clock_error_now};
 use evencast_proto::post::{ClockState, Fitness, FleetStatus, Lending, MOST_QUEUE};
 use evencast_sys::host::clock;
 
-use super::super::fetch;
 use super::super::text::counted;
+use super::super::{fetch, service};
 use super::{Finding, Grade, conclude, host};
 
 const RENEW_WITHIN_S: u64 = 14 * 86_400;
@@ -24,7 +24,7 @@ const STOP_THE_MOVES: &str = "it mends itself once the time daemon has polled, w
 pub fn of_post(path: &Path) -> anyhow::Result<ExitCode> {
     let config = PostConfig::read(path);
     let running = config.as_ref().ok().and_then(status_of);
-    let files = match config.map_err(anyhow::Error::from).and_then(|config| summary(&config)) {
+    let files = match config.map_err(anyhow::Error::from).and_then(|config| summary(path, &config)) {
         Ok(_) if let Some(error) = running.as_ref().and_then(|status| status.roster_error.as_ref()) => {
             Grade::Failure
                 .seen(format!("the post does not use this venue file: {error}"))
@@ -51,7 +51,8 @@ pub fn of_post(path: &Path) -> anyhow::Result<ExitCode> {
     ])
 }
 
-fn summary(config: &PostConfig) -> anyhow::Result<String> {
+fn summary(path: &Path, config: &PostConfig) -> anyhow::Result<String> {
+    service::check_readable(path, config.files())?;
     let (key, venue) =
         (read_key(&config.key_file)?.public(), read_newest_venue(&config.venue_file, &config.data_dir)?);
     venue.check_in_force(&config.venue_file, false)?;

@@ -37,7 +37,7 @@ impl Keeper {
             let mut config = NodeConfig::read(&node.config)?;
             config.log.retention_mib = retention_mib.unwrap_or(config.log.retention_mib);
             if has_relays {
-                config.sender.link_mbit_s = THIN_LINK_MBIT_S;
+                config.sender.link_mbit_s = Some(THIN_LINK_MBIT_S);
             }
             if has_own_files || Some(node.id) == joiner {
                 config.venue_file = node.config.with_file_name("venue.toml");
