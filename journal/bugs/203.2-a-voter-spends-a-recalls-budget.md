@@ -1,4 +1,4 @@
-# 203.2: One member keeps a returning node from its rosters (open, no test in CI)
+# 203.2: One member keeps a returning node from its rosters
 
 A tester, a model, found it at 9908af50, on unchanged daemons. It needs no altered build and no key, but only a member's address. It breaks the promise that a node which was away while its peers changed needs no new venue file.
 
@@ -8,6 +8,6 @@ A tester, a model, found it at 9908af50, on unchanged daemons. It needs no alter
 
 **Elsewhere, by reading.** All known keys share one budget, so one member can also keep honest nodes from answering the returning node's questions.
 
-**Options.** Check a known key's tag first, as is done for other letters, and give each key its own share of each budget.
+**Fix.** A recall reads answers only under the keys that it has written to, checks their tags with the secrets that it then agreed, and gives each key a budget of its own. So a forgery costs one hash, and spends nothing. Among other letters, each known key has an equal part of the budget, and the pieces that are served have a budget apart from the questions.
 
-**Test.** `tests/open_bugs/t3member_finds/a_voter_spends_a_recalls_budget.py`.
+**Tests.** `a_voter_that_repeats_the_token_does_not_keep_a_node_from_the_other_answers` and `a_member_that_floods_the_others_with_questions_does_not_keep_them_from_answering`, in crates/roster/tests/rosters/letters.rs. With the fix, the tester's script had the node back after 5.4 s.
