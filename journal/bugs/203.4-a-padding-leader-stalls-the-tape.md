@@ -1,4 +1,4 @@
-# 203.4: A false leader that pads its proposals puts the tape far behind (open, no test in CI)
+# 203.4: A false leader that pads its proposals puts the tape far behind
 
 A tester, a model, found it at 9908af50, on unchanged daemons beside one altered clerk. [83.17](83.17-colluders-delay-blocks.md) admits only that a false leader can prolong a backlog, which it must still work off. This one makes a backlog in a calm venue.
 
@@ -6,8 +6,10 @@ A tester, a model, found it at 9908af50, on unchanged daemons beside one altered
 
 **Cause.** `Patience::bears` (crates/tape/src/patience.rs) charges nothing for the lateness of a proposal that is full. `Proposal::is_full` counts the rows that do not become entries too, and a leader can make those up in its own report. So its proposals are never late, for all 100 views of its term.
 
-**Elsewhere, by reading.** A proposal is also full at 40 blocks, or with enough entries or changes of writers. A colluding member may be able to supply those.
+**Fix.** Rows that are no entries count for at most an eighth of a full proposal. Counting none would have cost honest leaders their excuse, since they stop adding blocks by the number of all rows. With the fix, the tester's script had all 600 orders confirmed, the slowest after 2.5 s.
 
-**Options.** Count towards a full proposal only the rows that a third of the clerks name. A full proposal could also be excused only for the time that its entries explain.
+**What it costs.** An honest leader whose proposals are mostly such rows, as after a partition, must now gain on its backlog like any other, or be replaced.
 
-**Test.** `tests/open_bugs/t3member_finds/a_padding_leader_stalls_the_tape.py`.
+**What is left, by reading.** A proposal of 40 blocks covers 2 s, so it gains on the clock. But colluders who publish over 20,000 batches a second can give a false leader full proposals, which is [83.17](83.17-colluders-delay-blocks.md).
+
+**Test.** `a_dawdling_leader_is_not_excused_by_rows_that_it_has_made_up`, in crates/tape/tests/rules/quorums.rs.
