@@ -48,3 +48,48 @@ These are `sim tape --nodes 1000 --flow capped --real-signatures --charge 1.5`, 
 I guessed that the first trial had gained nothing because it still let each clerk name its own last batch. So I had all clerks name the batch that crosses the roundest sequence number, and 20 desks then named 3 different rows. The commit is "Try naming one agreed row of a chain that is being repaired". It gained nothing either. A leader's busiest second had 38.2 MB with it and 40.2 MB without, and the backlog was final after 2.9 s and 2.8 s (`cut-off`, seed 81, 6,000 orders a second, no charge).
 
 So the rows that do not count are not what fills the proposals. My next guess is the entries themselves. A print names only one of a publisher's last 32 batches, so nearly every entry of a returning chain goes whole, in 42 bytes. A block may carry 16,384 of those, which is 690 KB, and the proposals were of 425 to 730 KB. The cure would be to give only a chain's last row, since a voter must hold its ancestors anyway, and that needs a new short form.
+
+## Clerks that give nothing
+
+This is [208.1](bugs/208.1-false-clerks-give-no-batches.md). Four false clerks of 13 name the batches of 30 members, and give none. One honest clerk has each. The clerks are up to 300 ms of round trip apart, and each row is one run of 40 s.
+
+| Build | Worst lag | Usual lag |
+|---|---:|---:|
+| If the false clerks answer | 0.75 s | 0.5 s |
+| Before | 12.1 s | 3 to 11 s |
+| Short names are fetched by the last failure too | 5.0 s | 1 to 4 s |
+| Debts in place of the last failure | 5.0 s | 1 to 4 s |
+| That, and a debtor's report keeps nobody from being asked | 3.5 s | 1 to 3 s |
+| That, and the third try goes to all who named the batch | 2.5 s | 1.0 s |
+| All, with the holders of an ancestor that few have named, on three seeds | 1.5 to 1.9 s | 1.0 s |
+
+I expected the debts to end the spikes, and by themselves they did nothing. A trace showed the last cause, which is in the last row. With ten false clerks of 31 the tape is 3.5 s behind while the others find them out, and 1.2 to 1.5 s after that.
+
+## More than a link carries
+
+This is [203.1](bugs/203.1-copies-to-a-third-stop-the-tape.md). A member gives a third of the clerks megabytes a second in time, and the other nodes never get them. To make only that member wait, something must leave its rows out.
+
+| Who leaves them out | Why not |
+|---|---|
+| A desk, above so many bytes of one publisher | It cannot know who else has them, so it would displace an honest publisher that every clerk hears. |
+| The same, once other clerks fetch them and the tape is behind | False clerks can bring both about. So does the end of an outage. |
+| The same, once final bundles show that a third lacked them | Ten false clerks and one slow one make every row look so. A threshold above any honest flow lets five members pass. |
+| A leader, by its choice of reports | It needs spare reports, and one small batch that only those name makes it keep them. The next block that does have the chain has its whole backlog. |
+| The block's rule, by a budget of bytes | It needs a new wire, and a false leader could make any row look scarce by its choice of reports. |
+
+Each trades a stall for a displaced order, which is worse. So no row is left out, and the clerks fetch as fast as their links allow. These are the worst lags while one member sends for 8 s. Each is one run.
+
+| Clerks, and the longest round trip | MB/s | Before | Asking by bytes, and 2 MB a proposal | That at 9 MB/s a link, with no ancestor asked for twice |
+|---|---:|---:|---:|---:|
+| 4, 2 ms | 3 | 0.3 s | 0.06 s | |
+| 4, 2 ms | 6 | 6.8 s | 0.11 s | |
+| 4, 2 ms | 12 | 26 s and rising | 25 s and rising | 0.06 s |
+| 4, 2 ms | 16 | | | 0.11 s |
+| 4, 2 ms | 30 | | | 7.6 s, and prompt 8 s after the member stops |
+| 10, 2 ms | 16 | | 10 s | 0.06 s |
+| 4, 150 ms | 16 | | | 2.9 s |
+| 7, 300 ms | 16 | | | 7.3 s |
+
+The faster link alone brought the third row to 0.16 s. Among far clerks a leader that lacks the batches gets one proposal's 2 MB in each round trip, which is the limit there.
+
+**What it costs.** One clerk can make another read twice as many bytes a second. A leader counts each bundle's votes once more, but only when it has over two to propose.

@@ -1,6 +1,6 @@
 # Checking false members again
 
-A model tested 9908af50 for an hour, to see whether one member or one clerk can harm everyone. The honest nodes were unchanged daemons, in a venue of four clerks and up to five other members, on four cores. The false ones ran a build with `false-member.patch`, which lies beside the scripts in `tests/open_bugs/t3member_finds`.
+A model tested 9908af50 for an hour, to see whether one member or one clerk can harm everyone. The honest nodes were unchanged daemons, in a venue of four clerks and up to five other members, on four cores. The false ones ran a build with `false-member.patch`, which lies beside the scripts of the open bugs in `tests/open_bugs/t3member_finds`.
 
 ## What broke
 

@@ -6,7 +6,7 @@ Only the chosen option was built. The other figures are arithmetic.
 
 | Option | Why, or why not |
 |---|---|
-| Never leave a report out | One false clerk stops the tape, since a link between clerks carries 5 MB/s, or 6,000 whole rows a slot |
+| Never leave a report out | One false clerk stops the tape, since a link between clerks then carried 5 MB/s, or 6,000 whole rows a slot |
 | Leave it out only if no row needs it | One false clerk and one member stop the tape. The member gives a batch to just too few honest clerks, and the false one's report is then needed |
 | Allow so many lone rows for each row that needs the report | That was the rule. One honest order bought 16, so a member outbid it with 49. Colluders could buy any number for a false clerk |
 | Keep it if its writer can give the batches | A false clerk is a member, and signs real ones |

@@ -12,6 +12,6 @@ A budget of bytes for each second was weighed, and not built. Colluders could ha
 
 **What it costs.** While offers of over 1 MB wait, the large ones reach the tape in turn, at about 1 MB for each round of the clerks.
 
-**What is left, by reading.** A member could do the same with timed copies to a third of the clerks, if it outran the repair. And with false clerks' votes, one honest desk's turn is enough for a row to count, so colluders who give each honest clerk other offers get a turn from each. [badly-served-batches](../badly-served-batches.md) has the design that would end both, which needs a new wire.
+**What is left, by reading.** Members can do the same with timed copies, which is [203.1](203.1-copies-to-a-third-stop-the-tape.md). And with false clerks' votes, one honest desk's turn is enough for a row to count, so colluders who give each honest clerk other offers get a turn from each. [badly-served-batches](../badly-served-batches.md) has the design that would end both, which needs a new wire.
 
 **Tests.** `colluders_that_offer_their_whole_shares_to_a_third_of_the_clerks_do_not_hold_up_the_tape`, where the tape was 3.95 s behind without the fix, and `a_report_names_a_small_offer_at_once_and_large_ones_each_in_turn`.

@@ -1,6 +1,7 @@
 //! Publishers that give different clerks different batches.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -94,6 +95,20 @@ impl Venue {
         let clerks = self.hosts.len();
         let hosts = rand::seq::index::sample(self.rng(), clerks, (clerks * 2).div_ceil(5));
         self.offer(&chain, hosts);
+    }
+
+    /// A member that publishes nothing else gives these clerks a batch of 32 KB in time, and returns its place.
+    pub fn send_to_few(&mut self, cheat: NodeId, previous: Place, hosts: Range<usize>) -> Place {
+        let batch = self.forge(cheat, previous, 0, 160, self.now + 50);
+        for at in hosts {
+            let arrived = self.hosts[at].clocks(self.now + 1).wall;
+            self.post(
+                at,
+                self.now + 1,
+                Event::Input(Input::Batch { batch: batch.clone(), arrived, position: None }),
+            );
+        }
+        batch.receipt().place()
     }
 
     fn head_of(&self, publisher: NodeId) -> Place {

@@ -33,6 +33,8 @@ pub enum Conduct {
     Garbling,
     /// Names batches that no honest clerk has.
     Stuffing,
+    /// Names batches, and gives none.
+    Hoarding,
 }
 
 #[derive(Clone, Copy)]

@@ -78,6 +78,8 @@ pub struct Venue {
     pub withheld_ms: u64,
     /// These give their batches only to the clerks that are [`Conduct::Stuffing`].
     pub confidants: Vec<NodeId>,
+    /// These give their batches to the false clerks and one honest one. The rest get them `withheld_ms` late.
+    pub misers: Vec<NodeId>,
     /// These date every other batch ten seconds back.
     pub misdaters: Vec<NodeId>,
     /// Two fifths of the copies that these send or get come 20 ms to 3 s late.
@@ -118,6 +120,7 @@ impl Venue {
             withholders: Vec::new(),
             withheld_ms: 1000,
             confidants: Vec::new(),
+            misers: Vec::new(),
             misdaters: Vec::new(),
             stragglers: BTreeSet::new(),
             cut_off: Vec::new(),
@@ -384,6 +387,10 @@ impl Venue {
         let sent = self.publishers[id.index()].sign(self.roster.name(), instant, lands);
         let (seal, hash, index) = (sent.seal, sent.place.hash, self.publishers[id.index()].chain.len() - 1);
         let stopped = self.split(id, lands);
+        let favoured = self.misers.contains(&id).then(|| {
+            let honest = Vec::from_iter(self.hosts.iter().filter(|it| it.conduct == Conduct::Honest));
+            honest[id.index() % honest.len()].id
+        });
         for at in 0..self.hosts.len() {
             let (to, conduct) = (self.hosts[at].id, self.hosts[at].conduct);
             if self.hosts[at].side != side {
@@ -405,11 +412,14 @@ impl Venue {
             if [id, to].iter().any(|it| self.stragglers.contains(it)) && self.rng.random_bool(0.4) {
                 body += (20.0 * 150f64.powf(self.rng.random())) as u64;
             }
-            if (at + id.index()) % 5 < 2 && is_withheld {
+            let is_slighted = conduct == Conduct::Honest && favoured.is_some_and(|it| it != to);
+            if (at + id.index()) % 5 < 2 && is_withheld || is_slighted {
                 body += self.withheld_ms;
             }
-            let is_censored =
-                early.is_none() && !is_confided && !matches!(conduct, Conduct::Honest | Conduct::Twin(1));
+            let is_censored = early.is_none()
+                && !is_confided
+                && favoured.is_none()
+                && !matches!(conduct, Conduct::Honest | Conduct::Twin(1));
             if !is_censored && !self.rng.random_bool(self.plan.loss) {
                 notice = notice.max(self.now + 1);
                 let arrived = self.hosts[at].clocks(notice).wall;
@@ -522,6 +532,9 @@ impl Venue {
         let synced_at = || now + worked_ms() + (disk.syncs() - syncs) * self.plan.sync_ms;
         if host.conduct != Conduct::Honest {
             clerk.lead_however_slow();
+        }
+        if host.conduct == Conduct::Hoarding {
+            clerk.give_no_batches();
         }
         clerk.take(synced, clocks);
         clerk.read_ahead(&inputs);

@@ -41,7 +41,7 @@ pub mod price {
 
     /// A peer that sends at the link's full pace pays about half of its time.
     pub fn of_note(bytes: usize, pieces: usize) -> Duration {
-        Duration::from_nanos((20_000 + 80 * bytes + 10_000 * pieces) as u64)
+        Duration::from_nanos((20_000 + 30 * bytes + 10_000 * pieces) as u64)
     }
 }
 

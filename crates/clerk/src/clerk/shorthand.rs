@@ -20,6 +20,7 @@ use rand_chacha::ChaCha20Rng;
 
 use super::gate::{Errand, price};
 use super::reports::MANY_CLERKS;
+use super::requests::REQUEST_BYTES;
 use super::{Clerk, FETCH_EVERY};
 use crate::engine::read_ballot;
 use crate::link::SILENCE;
@@ -102,6 +103,7 @@ fn key_of(name: RowName) -> AskKey {
 struct Ask {
     holder: NodeId,
     batches: usize,
+    since: Instant,
     until: Instant,
 }
 
@@ -340,7 +342,9 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
     }
 
     pub(super) fn read_shorts(&mut self, now: Now) {
-        self.shorthand.asks.retain(|_, it| now.mono < it.until);
+        for (_, ask) in self.shorthand.asks.extract_if(.., |_, it| now.mono >= it.until) {
+            self.shelf.repute.note_failure(ask.holder, ask.since..now.mono);
+        }
         let mut waiting = std::mem::take(&mut self.shorthand.waiting);
         waiting.retain_mut(|it| !self.is_passed(&it.guess.short) && self.read_short(it, now));
         self.shorthand.waiting = waiting;
@@ -386,6 +390,11 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
         let lacks_late_row = || {
             guess.short.ballot().is_none() && guess.lacking().any(|it| matches!(it, RowName::Printed { .. }))
         };
+        // Large batches are fetched by their rows, which any holder can be asked for in its turn.
+        let lacks_little = || {
+            let bytes = guess.lacking().map(|it| self.shelf.requests.batch_bytes(key_of(it).0));
+            bytes.sum::<usize>() + self.shelf.requests.owed_by(from) <= REQUEST_BYTES
+        };
         waiting.stage = match stage {
             Stage::Corrected => {
                 self.gate.penalize(from, now.mono);
@@ -401,7 +410,9 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
             {
                 Stage::Unread
             }
-            Stage::New | Stage::Unread if (1..=MOST_WANTED).contains(&lacking) && !lacks_late_row() => {
+            Stage::New | Stage::Unread
+                if (1..=MOST_WANTED).contains(&lacking) && !lacks_late_row() && lacks_little() =>
+            {
                 Stage::Fetching(self.fetch_named(from, guess, now.mono))
             }
             Stage::Fetching(until) if lacking > 0 && now.mono < until => {
@@ -436,27 +447,34 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
     /// Asks for the lacking batches that nobody has been asked for. Returns when all should have come.
     fn fetch_named(&mut self, writer: NodeId, guess: &Guess, now: Instant) -> Instant {
         let seats = self.bench.as_ref().map_or(&[][..], |it| it.seats());
-        let nearest = self
-            .links
-            .nearest(now)
-            .into_iter()
-            .filter(|&id| self.is_quick(id, now))
-            .filter_map(|id| seats.iter().position(|it| it.id == id));
+        let (mut nearest, debt) = (self.links.nearest(now), |id| self.shelf.repute.debt(id, now));
+        nearest.retain(|&id| self.is_quick(id, now));
+        nearest.sort_by_key(|&id| debt(id));
+        let nearest = nearest.into_iter().filter_map(|id| seats.iter().position(|it| it.id == id));
         let namers = guess.first_namers(&Vec::from_iter(nearest));
         let (mut by_holder, mut new, mut last) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new(), now);
         for (name, namer) in guess.lacking().zip(namers) {
-            let ask = self.shorthand.asks.get(&key_of(name)).map(|it| it.until).unwrap_or_else(|| {
-                let holder = namer.map_or(writer, |seat| seats[seat].id);
-                let until = now + self.links.answer_time(holder);
-                let ask = new.entry(key_of(name)).or_insert(Ask { holder, batches: 0, until });
-                ask.batches += 1;
-                by_holder.entry(ask.holder).or_default().push(name);
-                ask.until
-            });
+            let holder = namer.map_or(writer, |seat| seats[seat].id);
+            // A false clerk whose report comes first must not keep an honest one from being asked.
+            let is_as_good = |it: &&Ask| debt(it.holder) <= 2 * debt(holder);
+            let ask =
+                self.shorthand.asks.get(&key_of(name)).filter(is_as_good).map(|it| it.until).unwrap_or_else(
+                    || {
+                        let until =
+                            now + self.links.answer_time(holder) + self.shelf.requests.backlog_at(holder);
+                        let ask =
+                            new.entry(key_of(name)).or_insert(Ask { holder, batches: 0, since: now, until });
+                        ask.batches += 1;
+                        by_holder.entry(ask.holder).or_default().push(name);
+                        ask.until
+                    },
+                );
             last = last.max(ask);
         }
         self.shorthand.asks.extend(new);
         for (holder, names) in by_holder {
+            let bytes = names.iter().map(|&it| self.shelf.requests.batch_bytes(key_of(it).0)).sum();
+            self.shelf.requests.note_sent(holder, bytes, now + self.links.answer_time(holder));
             self.links.send(holder, Message::WantNamed(names).encode(), now);
             self.fetched_at = now;
         }

@@ -24,8 +24,8 @@ pub const NOTES_PER_STEP: usize = 100;
 pub const STEP: Duration = Duration::from_millis(1);
 /// A clerk sends only at the end of a turn, so a long turn gets the notes of up to so many steps.
 pub const MOST_STEPS: u32 = 50;
-/// One peer gets a note each so often, which is about 5 MB/s, and this much ahead of that.
-const PEER_PACE: Duration = Duration::from_micros(250);
+/// One peer gets a note each so often, which is about 9 MB/s, and this much ahead of that.
+const PEER_PACE: Duration = Duration::from_micros(125);
 const PEER_BURST: Duration = Duration::from_millis(50);
 /// A peer for which so much is queued gets no answers to its requests.
 const CONGESTED_BYTES: usize = 2 << 20;

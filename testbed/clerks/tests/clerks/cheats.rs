@@ -114,3 +114,55 @@ fn colluders_that_offer_their_whole_shares_to_a_third_of_the_clerks_do_not_hold_
     let lag = worst_lag_ms(&mut venue, 4, |_| ());
     assert!(lag < 2000, "{lag} ms behind");
 }
+
+/// 208.1. Each of half of the publishers has one honest holder.
+#[test]
+fn false_clerks_that_name_batches_and_give_none_are_soon_asked_last() {
+    let delay_ms = Box::new(|a: NodeId, b: NodeId| f64::from((a.0 * 37 % 150).abs_diff(b.0 * 37 % 150) + 1));
+    let mut venue = Venue::new(Plan { members: 100, delay_ms, hold_ms: 162, ..plan(1, 13, 13) });
+    for at in [1, 4, 7, 10] {
+        venue.hosts[at].conduct = Conduct::Hoarding;
+    }
+    let mut venue = warm(venue);
+    venue.set_publishers((40..100).map(|id| (NodeId(id), 1.0)));
+    (venue.misers, venue.withheld_ms, venue.orders_per_s) = ((70..100).map(NodeId).collect(), 60_000, 400.0);
+    let lags = [5, 3].map(|seconds| worst_lag_ms(&mut venue, seconds, |_| ()));
+    assert!(lags[0] < 3000 && lags[1] < 2000, "{lags:?} ms behind");
+}
+
+/// Two clerks of four get so many MB a second in time, for 3 s, and the others none. Returns the worst lag.
+fn flood_two_of_four(mb_per_s: u32) -> (Venue, u128) {
+    let mut venue = warm(Venue::new(Plan { delay_ms: Box::new(|_, _| 1.0), ..plan(7, 4, 4) }));
+    publish_once(&mut venue);
+    venue.run(1000);
+    let (mut tip, mut worst) = (venue.tip(CHEAT), 0);
+    for _ in 0..3000 / 10 {
+        for _ in 0..mb_per_s * 10 / 32 {
+            tip = venue.send_to_few(CHEAT, tip, 0..2);
+        }
+        venue.run(10);
+        worst = (0..4).map(|at| venue.lag(at).as_millis()).min().unwrap().max(worst);
+    }
+    (venue, worst)
+}
+
+/// 203.1.
+#[test]
+fn a_member_that_sends_its_whole_rate_to_a_third_of_the_clerks_does_not_hold_up_the_tape() {
+    let lag = flood_two_of_four(16).1;
+    assert!(lag < 1000, "{lag} ms behind");
+}
+
+/// 203.1. The links of two holders carry 96 MB in 5.3 s.
+#[test]
+fn more_than_the_links_carry_delays_the_tape_only_until_they_have_and_displaces_no_order() {
+    let (mut venue, _) = flood_two_of_four(32);
+    assert_live(&mut venue, 5000);
+    assert_eq!(late(&venue), 0);
+}
+
+#[test]
+#[should_panic(expected = "open bug 203.1")]
+fn two_members_that_send_their_whole_rates_to_a_third_of_the_clerks_do_not_hold_up_the_tape() {
+    assert!(flood_two_of_four(32).1 < 1000, "open bug 203.1");
+}
