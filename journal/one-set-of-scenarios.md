@@ -7,8 +7,8 @@ Each library now has a small program, `one_step`, which takes its step as JSON a
 | File | Its cases |
 |---|---|
 | `test_every_client.py` | Retries, expiries, tokens and lost disks |
-| `test_every_writer.py` | Failovers, fencing, far links, pauses, rates, a tape that waits, backlogs and withdrawn tokens |
-| `test_every_reader.py` | Prefixes, health, archives, far and slow links, retired blocks and the causes of failures |
+| `test_every_writer.py` | Failovers, fencing, openings, timeouts, auctions, far links, pauses, clocks, rates, a tape that waits, a new tape, backlogs and withdrawn tokens |
+| `test_every_reader.py` | Prefixes, health, archives, lost disks, pauses, clocks, far and slow links, retired blocks and the causes of failures |
 | `test_endpoints.py` | The choice of a node, beside scripted ones |
 | `test_browser.py` | Hidden tabs, connections that are held back, and the example page |
 
@@ -28,4 +28,4 @@ Cases that take minutes, or that use a lease of 1 s, are marked `slow` and stay 
 
 ## What is still tested in one client only
 
-The rules of `subscribe --output` about files and pipes, Python's signals and its understudy, and the cases that move a node's clock. JavaScript has no plain publisher, so the cases of retries use a stock WebSocket in its place.
+The rules of `subscribe --output` about files and pipes, Python's signals and its understudy, and the cases that move a trader's own clock. JavaScript has no plain publisher, so the cases of retries use a stock WebSocket in its place.

@@ -10,7 +10,7 @@ A tester, a model, found it at 311b138f on real daemons, from [an earlier lead](
 
 **Fix.** An opening expires with the timeout, so no fence has a later time on the tape than the error. Rust's `Writer::open` has no timeout and reports no such failure. A caller that has one gives it to `Writer::begin_by`, as the command does.
 
-**Test.** `test_an_opening_expires_when_its_writer_would_give_up` in `clients/python/tests/test_failover_corners.py` failed before. The tester's script passes.
+**Test.** `test_an_opening_expires_with_its_timeout_and_none_is_sent_while_the_tape_stands_still`, in `clients/python/tests/test_every_writer.py`, replaces the one that failed before. The tester's script passes.
 
 ## State
 

@@ -38,7 +38,7 @@ We then built both. Four real clerks had writers with leases of 0.5, 0.9, 1 and 
 
 Neither saved a writer, and the first stalled the tape, though not for good as we had guessed. Both were dropped. Neither was run against a false leader, or with an opening on its way.
 
-**Tests.** Both in `clients/python/tests/test_new_auctions.py` failed before. `longer_auctions_lengthen_a_lease_to_three_of_them` in `crates/tape/tests/rules/writers.rs` has the rule, and the test after it is expected to fail.
+**Tests.** Two in Python failed before. The one of a standby is in `clients/python/tests/test_new_auctions.py`, and the other now runs for every client in `test_every_writer.py`. `longer_auctions_lengthen_a_lease_to_three_of_them` in `crates/tape/tests/rules/writers.rs` has the rule, and the test after it is expected to fail.
 
 ## State
 

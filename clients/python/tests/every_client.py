@@ -71,6 +71,7 @@ class Client:
 
     def writer(self, node, name=None, lease_s=60, standby=False, timeout_s=60, expires_in_s=None):
         writer = {"name": name or self.name, "lease_s": lease_s, "standby": standby}
+        writer["timeout_s"] = None if standby else timeout_s
         return self.start(
             node, write={"writer": writer, "timeout_s": timeout_s, "expires_in_s": expires_in_s}
         )
@@ -322,9 +323,7 @@ class JavaScript(WebSocket):
     def launch(self, node, step):
         access = self.access()
         command = [*NODE, HERE / "one_step.mjs", ",".join(self.urls(node)), json.dumps(step), *access[:1]]
-        return Program(
-            command, env=os.environ | {"NODE_EXTRA_CA_CERTS": str(self.ca_file)} if access[1:] else None
-        )
+        return Program(command, NODE_EXTRA_CA_CERTS=str(self.ca_file) if access[1:] else "")
 
 
 class Page(JavaScript):

@@ -6,8 +6,8 @@ const OUTCOMES = { Expired: "expired", Fenced: "fenced", NotSent: "not_sent", Ou
 const fs = globalThis.process && (await import("node:fs"));
 
 const outcome = (order) => order.then((it) => ({ type: "confirmed", ...it }), (it) => ({ type: OUTCOMES[it.constructor.name] }));
-const open = ({ urls, token }, { name, lease_s, standby }) =>
-  Writer.open(name, urls, { token, standby, leaseMs: lease_s * 1000, timeoutMs: standby ? Infinity : 60_000 });
+const open = ({ urls, token }, { name, lease_s, standby, timeout_s }) =>
+  Writer.open(name, urls, { token, standby, leaseMs: lease_s * 1000, timeoutMs: (timeout_s ?? Infinity) * 1000 });
 
 const STEPS = {
   async write(access, { writer: name, timeout_s, expires_in_s }, lines, tell) {

@@ -42,7 +42,7 @@ def outcome(order):
 
 
 def open_writer(access, name, **terms):
-    return evencast.Writer(name, timeout_s=None if terms["standby"] else 60, **terms, **access)
+    return evencast.Writer(name, **terms, **access)
 
 
 def on_end_of_input(close):

@@ -1,6 +1,7 @@
 """A client that runs beside a test, takes lines, and tells JSON."""
 
 import json
+import os
 import queue
 import signal
 import subprocess
@@ -48,11 +49,13 @@ class Told:
 
 
 class Program(Told):
-    def __init__(self, command, *, ends_by_signal=False, **how):
+    def __init__(self, command, *, ends_by_signal=False, **variables):
         super().__init__()
         self.ends_by_signal, self.errors = ends_by_signal, tempfile.TemporaryFile("w+")  # noqa: SIM115
+        # A test's faults of the clock are for its nodes.
+        environment = os.environ | {"LD_PRELOAD": ""} | variables
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": self.errors}
-        self.process = subprocess.Popen(list(map(str, command)), text=True, **pipes, **how)
+        self.process = subprocess.Popen(list(map(str, command)), text=True, env=environment, **pipes)
         self.input = queue.SimpleQueue()
         for work in self._read, self._write:
             threading.Thread(target=work, daemon=True).start()

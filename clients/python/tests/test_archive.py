@@ -64,8 +64,7 @@ def test_an_archive_shows_the_marks_that_its_node_does() -> None:
         socket.send(json.dumps({"type": "publish", "id": f"{len(text)}", "text": text}))
 
     venue, blocks, marks = Secure(), [], {}
-    file = venue.directory / "venue.toml"
-    file.write_text(file.read_text().replace("[rules]", "[tape]\nhold_ms = 4000\n\n[rules]"))
+    venue.set_tape(hold_ms=4000)
     with venue, venue.stream("publish") as socket, Tape(venue.endpoint, start=0, **venue.as_("read")) as tape:
         send("too late", expires_ns=time.time_ns() + 3 * 10**9)
         with Writer("maker", venue.endpoint, lease_s=60, timeout_s=60, **venue.as_("publish")) as writer:

@@ -80,8 +80,7 @@ def test_a_retry_at_another_node_is_never_published(venue):
 
 def test_an_order_that_is_void_on_the_tape_is_expired_at_every_attempt():
     venue = Venue(2)
-    file = venue.directory / "venue.toml"
-    file.write_text(file.read_text().replace("[rules]", "[tape]\nhold_ms = 4000\n\n[rules]"))
+    venue.set_tape(hold_ms=4000)
     with venue:
         clients = [it(venue) for it in KINDS]
         first = each(clients, lambda it, name, id: it.publish(0, name, id, expires_in_s=3.5))

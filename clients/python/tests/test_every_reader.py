@@ -8,7 +8,9 @@ import pytest
 from every_client import CLIENTS, CommandsAfter, JavaScript, Python, at_once, following
 from secure import Secure, wait_until
 from test_every_client import accept, open_writer, start_again, taped
+from test_every_writer import pause, resume
 from test_failover_corners import archive_of
+from test_node_clock import HOUR_MS
 from test_other_interfaces import stream
 from venue import Venue, spare_address
 from ways import Way
@@ -115,11 +117,42 @@ def test_a_far_subscriber_is_never_told_on_time():
     assert arrivals == dict.fromkeys(arrivals, {"late"})
 
 
+@pytest.mark.parametrize("ms", [0, HOUR_MS])
+def test_an_order_that_waited_for_its_program_is_late_however_the_nodes_clock_has_stepped(step, ms):
+    """3.10 and 20.2."""
+    with Venue(1) as venue:
+        subscribers = [kind(venue, start="now").subscriber(0) for kind in CLIENTS]
+        at_once(subscribers, lambda it: it.next("live")), time.sleep(0.6)
+        pause(*(it.process for it in subscribers)), step(ms)
+        venue.run(f"publish quote --timeout 60 --api {venue.unix(0)}"), time.sleep(0.3)
+        resume(*(it.process for it in subscribers))
+        arrivals = at_once(subscribers, lambda it: it.next("order")["arrival"])
+    assert "on_time" not in arrivals.values(), arrivals
+
+
+def test_a_reader_goes_on_when_its_node_comes_back_with_an_empty_disk(venue):
+    clients = [kind(venue, prefixes) for kind in CLIENTS for prefixes in ((), ["BTC"])]
+    tapes, subscribers = [it.tape(1, start=0) for it in clients], [it.subscriber(1) for it in clients]
+
+    def read(text):
+        venue.run(f"publish {text} --timeout 60 --api {venue.unix(0)}")
+        at_once(tapes, lambda it: it.until(lambda block: block["orders"]))
+        at_once(subscribers, lambda it: it.next("order"))
+
+    read("BTC-before"), venue.kill(1), venue.wipe(1), venue.start(1), read("BTC-after")
+    for tape in tapes:
+        assert [it["number"] for it in tape.told] == list(range(len(tape.told))), tape.name
+    for it in tapes + subscribers:
+        texts = [
+            order["text"] for told in it.told for order in told.get("orders", [told]) if order.get("text")
+        ]
+        assert texts == ["BTC-before", "BTC-after"], it.name
+
+
 def test_a_reader_on_a_slow_link_gets_past_a_large_block():
     """210.7. As JSON, one part of the block takes over the limit of silence."""
     venue = Venue(1)
-    file = venue.directory / "venue.toml"
-    file.write_text(file.read_text().replace("[rules]", "[tape]\nauction_ms = 1000\n\n[rules]"))
+    venue.set_tape(auction_ms=1000)
     with venue, Way(venue.tcp(0), 0, bytes_per_s=125_000) as slow, Publisher(venue.unix(0)) as publisher:
         for order in [publisher.submit(bytes(4000), timeout_s=60) for _ in range(46)]:
             order.confirmed()

@@ -5,14 +5,18 @@ import re
 import signal
 import time
 from collections import Counter
+from contextlib import suppress
 
 import pytest
 from every_client import CLIENTS, LIBRARIES, at_once
+from programs import Failed
 from test_engines import read_until
+from test_new_auctions import begin_auctions
+from test_node_clock import FALL_MS, Falling
 from venue import PATIENCE_S, Venue
 from ways import Way, thread
 
-from evencast import Publisher, Tape, Void
+from evencast import Opening, Publisher, Tape, Void
 
 
 def firm(**rules):
@@ -138,6 +142,91 @@ def test_nodes_of_two_firms_are_refused_at_once():
         assert all("not one firm's" in it for it in at_once(writers, lambda it: it.complaint()).values())
 
 
+def test_an_opening_expires_with_its_timeout_and_none_is_sent_while_the_tape_stands_still():
+    """102.4 and 111.2."""
+    venue = Venue(3)
+    venue.run("venue clerks node-2")
+    with venue:
+        clients = [kind(venue) for kind in CLIENTS]
+        running = [it.writer(0, timeout_s=7) for it in clients]
+        at_once(running, lambda it: confirm(it, "before"))
+        pause(venue.processes[2]), time.sleep(1)
+        at_once(clients, lambda it: it.writer(0, timeout_s=2).complaint())
+        resume(venue.processes[2])
+        at_once(running, lambda it: confirm(it, "after"))
+        openings = [
+            it for block in blocks_so_far(venue, 0) for it in block.orders if isinstance(it.writer, Opening)
+        ]
+    assert len({it.id for it in openings}) == len(clients)
+    assert all(it.expires_ns - it.instant_ns <= 7e9 for it in openings)
+
+
+def test_no_node_takes_an_order_after_its_timeout():
+    """74.4."""
+    with Venue(1) as venue:
+
+        def until_confirmed(writer):
+            while (writer.send("next"), writer.outcomes(1))[1][0]["type"] != "confirmed":
+                assert len(writer.told) < 60
+
+        writers = [kind(venue).writer(0, standby=True, timeout_s=1) for kind in CLIENTS]
+        at_once(writers, until_confirmed), pause(venue.processes[0])
+        told = at_once(writers, lambda it: (it.send("late"), it.outcomes(1))[1][0]["type"])
+        assert set(told.values()) <= {"unknown", "not_sent"}
+        resume(venue.processes[0]), at_once(writers, until_confirmed)
+        assert b"late" not in [it.data for block in blocks_so_far(venue, 0) for it in block.orders]
+
+
+def test_a_lease_outlasts_the_venues_auctions_and_a_change_to_them():
+    """91.1."""
+    venue = Venue(1)
+    venue.run("venue found")
+    with venue, Tape(venue.unix(0)) as tape:
+        clients = [kind(venue) for kind in CLIENTS]
+        writers = [it.writer(0, lease_s=0.9) for it in clients]
+        at_once(writers, lambda it: confirm(it, "before"))
+        first = next(iter(tape)).roster
+        begin_auctions(venue), next(it for it in tape if it.roster > first)
+        at_once(writers, lambda it: [confirm(it, "quote") for _ in range(3)])
+        at_once(clients, lambda it: confirm(it.writer(0, f"new-{it.name}", lease_s=1), "new"))
+        tags = [
+            it.writer
+            for block in blocks_so_far(venue, 0)
+            for it in block.orders
+            if isinstance(it.writer, Opening)
+        ]
+    assert {it.lease_ms for it in tags if it.name.startswith("new")} == {3000}
+
+
+def test_a_writer_ends_when_its_venue_begins_a_new_tape():
+    """81.16."""
+    with Venue(1) as venue:
+        writers = [kind(venue).writer(0) for kind in CLIENTS]
+        at_once(writers, lambda it: confirm(it, "before"))
+        venue.kill(0), venue.wipe(0), venue.run("venue permit --config 0.toml"), venue.start(0)
+
+        def end(writer):
+            writer.send("after")
+            with suppress(Failed):
+                while (told := writer.outcomes(1)[0]["type"]) != "fenced":
+                    assert told != "confirmed" and len(writer.told) < 4
+                    writer.send("after")
+
+        at_once(writers, end)
+
+
+def test_a_quote_lives_no_longer_once_the_nodes_clock_is_set_back(step):
+    """20.3 and 116.3."""
+    with Falling() as venue:
+        writers = [kind(venue).writer(0, expires_in_s=20) for kind in CLIENTS]
+        at_once(writers, lambda it: confirm(it, "before"))
+        step(FALL_MS), time.sleep(3)
+        names = at_once(writers, lambda it: confirm(it, "after"))
+        blocks = blocks_so_far(venue, 0)
+    quotes = {name: written(blocks, name)[-1] for name in names}
+    assert all(it.expires_ns - it.instant_ns <= 20e9 for it in quotes.values()), quotes
+
+
 def test_a_quote_has_its_whole_life_though_heartbeats_have_waited_for_its_program():
     """24.3, 29.2 and 187.3."""
     with Venue(1) as venue:
@@ -163,7 +252,9 @@ def test_a_lease_lasts_while_its_program_reads_a_backlog():
         [publisher.submit(b"buy", timeout_s=60) for _ in range(7000)][-1].confirmed()
 
         def read(client):
-            program = client.subscriber(0, beside={"name": client.name, "lease_s": 3, "standby": False})
+            program = client.subscriber(
+                0, beside={"name": client.name, "lease_s": 3, "standby": False, "timeout_s": 60}
+            )
             program.next("live")
             assert program.outcomes(1)[0]["type"] == "confirmed"
 
@@ -192,8 +283,7 @@ def test_a_far_writer_gets_through_again_after_its_node_has_paused():
 def test_a_writer_over_its_rate_does_not_spend_it_on_repeats():
     """184.8. The hold keeps many accepted orders from the tape, as a long way would."""
     venue = Venue(1)
-    file = venue.directory / "venue.toml"
-    file.write_text(file.read_text().replace("[rules]", "[tape]\nhold_ms = 500\n\n[rules]"))
+    venue.set_tape(hold_ms=500)
     for name in "all", *(it.__name__ for it in CLIENTS):
         venue.run(f"token add {name} --scope read,publish --rate 200 --config 0.toml")
     with venue.asking("all"):

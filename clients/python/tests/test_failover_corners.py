@@ -6,13 +6,12 @@ import subprocess
 import sys
 import time
 from contextlib import suppress
-from itertools import islice
 
 import pytest
 from venue import PATIENCE_S, Venue, spare_address
 from ways import Mute
 
-from evencast import EvencastError, Opening, OutcomeUnknown, Publisher, Subscriber, Tape, Writer
+from evencast import EvencastError, OutcomeUnknown, Publisher, Subscriber, Tape, Writer
 
 ARCHIVE = 9
 
@@ -125,17 +124,3 @@ def test_it_lapses_if_the_process_dies_or_freezes_in_that_call(fault):
                 assert standby.number > number
         finally:
             program.kill()
-
-
-def test_an_opening_expires_when_its_writer_would_give_up():
-    with Venue(1) as venue, Tape(venue.unix(0)) as tape:
-        openings = (
-            it for block in islice(tape, 1000) for it in block.orders if isinstance(it.writer, Opening)
-        )
-        with suppress(TimeoutError):
-            Writer("python", venue.unix(0), timeout_s=7).close()
-        with suppress(subprocess.CalledProcessError):
-            venue.run(f"publish buy --writer rust --timeout 7 --api {venue.unix(0)}")
-        for name in "python", "rust":
-            opening = next(it for it in openings if it.writer.name == name)
-            assert opening.expires_ns - opening.instant_ns <= 7e9

@@ -1,14 +1,11 @@
-"""A writer that is open while the signers lengthen the venue's auctions."""
+"""A standby that waits while the signers lengthen the venue's auctions."""
 
-import time
 from concurrent.futures import ThreadPoolExecutor
 from itertools import islice
 
 from venue import PATIENCE_S, Venue
 
 from evencast import Opening, Tape, Writer
-from evencast._connection import Target
-from evencast._writer import _firm_of
 
 
 def begin_auctions(venue):
@@ -18,18 +15,6 @@ def begin_auctions(venue):
     file.write_text(text.replace("[tape]", "[tape]\nauction_ms = 1000"))
     for step in "propose from rules.toml", "sign --key venue.toml.key", "submit":
         venue.run(f"venue {step}")
-
-
-def test_a_lease_outlasts_a_change_to_longer_auctions():
-    venue = Venue(1)
-    venue.run("venue found")
-    with venue, Writer("maker", venue.unix(0), lease_s=0.9, timeout_s=PATIENCE_S) as writer:
-        begin_auctions(venue)
-        deadline = time.monotonic() + PATIENCE_S
-        while not _firm_of(Target(venue.unix(0), None, PATIENCE_S), "maker").auction_ms:
-            assert time.monotonic() < deadline
-        for _ in range(3):
-            writer.publish(b"quote", timeout_s=60)
 
 
 def test_a_standby_that_has_waited_through_the_change_gets_a_lease_that_fits():

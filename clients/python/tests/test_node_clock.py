@@ -1,15 +1,13 @@
 """Orders that have waited for the trader are not called on time."""
 
 import struct
-import subprocess
 import time
 from collections.abc import Callable
 from contextlib import closing
-from pathlib import Path
 
 import pytest
 from stand_in import frame, stand_in
-from venue import PATIENCE_S, ROOT, Venue
+from venue import PATIENCE_S, Venue
 
 from evencast import Arrival, Heartbeat, Live, Order, Publisher, Refusal, Refused, Subscriber, _wire
 from evencast._connection import Connection, Target
@@ -18,7 +16,6 @@ from evencast._node_clock import NodeClock
 MS = 1_000_000
 HOUR_MS = 3_600_000
 FALL_MS = -900
-SHIM = ROOT / "tests/record/shim.c"
 
 
 def arrival(clock: NodeClock, node_ms: int, local_ms: int) -> Arrival:
@@ -120,21 +117,6 @@ def test_a_stale_order_is_late_though_the_traders_clock_has_just_been_set_back(
         monkeypatch.setattr(time, "time_ns", lambda: real_ns() - 3_600_000 * MS)
         node.streams[0].sendall(frame(0x31, struct.pack("<HQ16sQQB", 7, 0, b"", 0, 0, 0)))
         assert next(subscriber.orders()).arrival is Arrival.LATE
-
-
-@pytest.fixture
-def step(monkeypatch: pytest.MonkeyPatch, tmp_path: Path) -> Callable[[int], None]:
-    """Sets the clock of the nodes that the test starts, so many ms ahead."""
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", tmp_path / "shim.so", SHIM], check=True)
-    (fault := tmp_path / "fault").write_bytes(bytes(16))
-    monkeypatch.setenv("LD_PRELOAD", str(tmp_path / "shim.so"))
-    monkeypatch.setenv("FAULT_FILE", str(fault))
-
-    def step(ms: int) -> None:
-        with fault.open("r+b") as file:
-            file.write(struct.pack("<q", ms * MS))
-
-    return step
 
 
 class Falling(Venue):

@@ -44,8 +44,7 @@ def test_it_keeps_it_only_until_its_expiry_and_a_retry_asks_every_node(venue):
 def test_a_publisher_that_moves_keeps_its_orders_in_turn():
     venue = Venue(4)
     # The node dies while it holds the first order back.
-    file = venue.directory / "venue.toml"
-    file.write_text(file.read_text().replace("[rules]", "[tape]\nhold_ms = 4000\n\n[rules]"))
+    venue.set_tape(hold_ms=4000)
     with venue, Publisher([venue.unix(0), venue.unix(1)]) as publisher, Tape(venue.unix(2), start=0) as tape:
         (buy := publisher.submit(b"buy", timeout_s=5)).accepted()
         venue.kill(node := venue.ids.index(buy.publisher))

@@ -9,7 +9,7 @@ import pytest
 from test_other_interfaces import hear, run, stream
 from venue import PATIENCE_S, Venue
 
-from evencast import Block, Disconnected, Publisher, Refused, Rejected, Tape
+from evencast import Block, Publisher, Refused, Rejected, Tape
 
 
 def read(tape: Tape, orders: int) -> list[Block]:
@@ -55,21 +55,6 @@ def test_every_interface_reads_the_same_blocks_however_large(venue: Venue) -> No
         assert "block's number" in hear(socket, "invalid")["detail"]
 
 
-def test_a_reader_goes_on_when_its_node_comes_back_with_an_empty_disk(venue: Venue) -> None:
-    with Publisher(venue.unix(0)) as publisher, Tape(venue.unix(1), start=0) as tape:
-        publisher.submit(b"before").confirmed()
-        blocks = read(tape, 1)
-        venue.kill(1)
-        while not isinstance(event := tape.receive(PATIENCE_S), Disconnected):
-            blocks += [event] if isinstance(event, Block) else []
-        venue.wipe(1)
-        venue.start(1)
-        publisher.submit(b"after").confirmed()
-        blocks += read(tape, 1)
-    assert [block.number for block in blocks] == list(range(len(blocks)))
-    assert [order.data for block in blocks for order in block.orders] == [b"before", b"after"]
-
-
 def test_a_snapshot_of_another_tape_is_rejected(venue: Venue) -> None:
     with Tape(venue.unix(0), start=1, parent="00" * 32) as tape, pytest.raises(Rejected):
         read(tape, 1)
@@ -105,8 +90,7 @@ def test_nor_by_one_that_has_just_been_paused(venue: Venue) -> None:
 def test_no_columns_are_over_the_limit_of_a_stock_websocket_client() -> None:
     venue = Venue(1)
     # An auction puts many orders in one block.
-    file = venue.directory / "venue.toml"
-    file.write_text(file.read_text().replace("[rules]", "[tape]\nauction_ms = 1000\n\n[rules]"))
+    venue.set_tape(auction_ms=1000)
     with venue, Publisher(venue.unix(0)) as publisher, stream(venue, 0) as socket:
         for order in [publisher.submit(bytes(4096), expires_in_s=60) for _ in range(100)]:
             order.confirmed()

@@ -95,14 +95,6 @@ def test_a_standby_takes_over_once_the_tape_states_the_lapse(venue):
     assert sorted(line.split()[-1] for line in lines) == ["next", "quote"]
 
 
-def test_a_lease_outlasts_the_venues_auctions():
-    venue = Venue(1)
-    file = venue.directory / "venue.toml"
-    file.write_text(file.read_text().replace("[rules]", "[tape]\nauction_ms = 1000\n\n[rules]"))
-    with venue, Writer("maker", venue.unix(0)) as writer, Tape(venue.unix(0), start=writer.number) as tape:
-        assert next(iter(tape)).orders[0].writer.lease_ms == 3000
-
-
 def test_a_stock_websocket_client_is_a_writer(venue):
     def send(text, **tag):
         socket.send(json.dumps({"type": "terms", "writer": {"name": "maker", **tag}}))
@@ -152,17 +144,6 @@ def test_columns_say_all_that_a_blocks_orders_do(venue):
             orders, told = hear(rows, "block")["orders"], hear(columns, "columns")
             plain = [{name: told[name][at] for name in names} for at in range(len(told["text"]))]
             assert [told["whole"].get(str(at), it) for at, it in enumerate(plain)] == orders
-
-
-def test_no_node_takes_a_writers_order_after_its_timeout(venue):
-    with Writer("maker", venue.unix(0), silence_limit_s=PATIENCE_S, **LONG) as writer:
-        venue.processes[0].send_signal(signal.SIGSTOP)
-        os.waitpid(venue.processes[0].pid, os.WUNTRACED)
-        with pytest.raises((evencast.OutcomeUnknown, evencast.NotSent)):
-            writer.publish(b"late", timeout_s=0.3)
-        venue.processes[0].send_signal(signal.SIGCONT)
-        writer.publish(b"next", timeout_s=60)
-    assert [order.data for order in standing(blocks_until(venue, 2, b"next"))] == [b"next"]
 
 
 def test_a_cursor_learns_which_of_a_writers_orders_are_final_and_writers_have_marks_of_their_own(venue):

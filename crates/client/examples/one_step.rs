@@ -16,6 +16,7 @@ use evencast_client::{
 use serde::Deserialize;
 use serde_json::json;
 use tokio::io::{AsyncBufReadExt, BufReader, stdin};
+use tokio::time::Instant;
 
 type Failure = Box<dyn std::error::Error>;
 
@@ -54,6 +55,8 @@ struct Name {
     name: String,
     lease_s: f64,
     standby: bool,
+    /// A standby has none.
+    timeout_s: Option<f64>,
 }
 
 #[derive(Deserialize)]
@@ -160,7 +163,8 @@ impl Terms {
 impl Name {
     async fn open(&self, target: Target) -> Result<Writer, Failure> {
         let options = WriterOptions { lease: Duration::from_secs_f64(self.lease_s), standby: self.standby };
-        Ok(Writer::open(target, self.name.parse()?, options).await?)
+        let deadline = self.timeout_s.map(|it| Instant::now() + Duration::from_secs_f64(it));
+        Ok(Writer::begin_by(target, self.name.parse()?, options, deadline).await?.1.await?)
     }
 }
 
