@@ -23,6 +23,7 @@ Cases that take minutes, or that use a lease of 1 s, are marked `slow` and stay 
 
 - Rust's readers starved a writer on the same thread, as JavaScript's did ([187.2](bugs/187.2-javascript-backlog-ends-a-lease.md)). The report had thought it JavaScript's alone.
 - All three libraries could tell a far subscriber `on_time` just after it had connected ([210.9](bugs/210.9-a-waiting-heartbeat-hides-the-way.md)).
+- An opening could outlast its timeout in every client but JavaScript ([210.10](bugs/210.10-an-opening-outlasts-its-timeout.md)). We found that while looking into one run of 20 in which a writer did not give up beside a paused clerk. That run had no change of firm, so this is not its cause, and 318 further runs passed. Its shell ended at about that moment, which may have woken the clerk.
 - A JavaScript writer opened with nodes of two firms, and would have lapsed at its first failover.
 - Three older cases had a race. They killed both clerks and then started their subscribers one by one, and a node that has lost its clerks for 3 s replays no writer's order. The subscribers are now live before the fault.
 

@@ -10,13 +10,14 @@ from contextlib import suppress
 import pytest
 from every_client import CLIENTS, LIBRARIES, at_once
 from programs import Failed
+from secure import wait_until
 from test_engines import read_until
 from test_new_auctions import begin_auctions
 from test_node_clock import FALL_MS, Falling
 from venue import PATIENCE_S, Venue
 from ways import Way, thread
 
-from evencast import Opening, Publisher, Tape, Void
+from evencast import Opening, Publisher, Tape, Void, fetch_roster
 
 
 def firm(**rules):
@@ -159,6 +160,18 @@ def test_an_opening_expires_with_its_timeout_and_none_is_sent_while_the_tape_sta
         ]
     assert len({it.id for it in openings}) == len(clients)
     assert all(it.expires_ns - it.instant_ns <= 7e9 for it in openings)
+
+
+def test_an_opening_times_out_while_a_change_of_firm_waits_for_the_tape():
+    """210.10."""
+    venue = Venue(4)
+    venue.run("venue clerks node-2 node-3"), venue.run("venue found")
+    with venue:
+        first = fetch_roster(None, venue.unix(1)).number
+        pause(venue.processes[2]), venue.run("venue firm node-0 node-1")
+        wait_until(lambda: fetch_roster(None, venue.unix(1)).number > first)
+        told = at_once([kind(venue) for kind in CLIENTS], lambda it: it.writer(1, timeout_s=2).complaint())
+    assert all("in time" in it for it in told.values()), told
 
 
 def test_no_node_takes_an_order_after_its_timeout():

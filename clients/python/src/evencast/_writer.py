@@ -52,7 +52,7 @@ class Writer(Publisher):
             timeout_s = math.inf if standby else _OPENING_TIMEOUT_S
         deadline = time.monotonic() + timeout_s
         nodes = Nodes(Target(endpoint, credential, silence_limit_s, ca_file))
-        self.firm = _firm_of(nodes.target, name).firm
+        self.firm = _firm_of(nodes.target, name, deadline).firm
         opening = Opening(name, 0, round(lease_s * 1000), standby)
         self._ids_end = (int.from_bytes(os.urandom(3)) or 1) << 40 | MARKED
         connection, node = nodes.connect(lambda it: it.welcome.node)
@@ -110,7 +110,7 @@ class Writer(Publisher):
         return int.from_bytes(os.urandom(8)) << 64 | self._ids_end
 
 
-def _firm_of(target: Target, name: str) -> _wire.Firm:
+def _firm_of(target: Target, name: str, deadline: float) -> _wire.Firm:
     """Asks every node, so that a stranger among them shows now, and not when it is needed."""
     firms: list[_wire.Firm] = []
 
@@ -119,6 +119,9 @@ def _firm_of(target: Target, name: str) -> _wire.Firm:
             # The time is asked second, so it comes first only from a node that knows no writers.
             connection.send(_wire.writer(name) + _wire.ask_time(0))
             while not isinstance(message := connection.receive(), _wire.Firm):
+                # A node does not tell a firm that is changing, and a change waits for the tape.
+                if time.monotonic() >= deadline:
+                    raise TimeoutError(f"the node did not tell the writer {name!r} its firm in time")
                 if isinstance(message, _wire.Time):
                     raise Rejected("the node is of a release that has no writers")
             firms.append(message)

@@ -113,7 +113,13 @@ impl Writer {
         deadline: Option<Instant>,
     ) -> Result<(Publisher, impl Future<Output = Result<Self, Error>>), Error> {
         options.check()?;
-        let firm = firm_of(&target, name).await?;
+        // A node does not tell a firm that is changing, and no change takes effect while the tape stands still.
+        let firm = match deadline {
+            Some(deadline) => {
+                timeout_at(deadline, firm_of(&target, name)).await.or(Err(WriterEnd::NotOpened))??
+            }
+            None => firm_of(&target, name).await?,
+        };
         let (mut turns, mut standing) = Turns::new((firm, name), options, target.has_others());
         turns.opens_by = deadline;
         let may_fence = Arc::clone(&turns.may_fence);
