@@ -44,7 +44,10 @@ class Session {
   isOfFirm = false;
   // The last turn that it has been sent.
   sent = 0;
-  /** @type {Map<string, number[]>} The turns that it has yet to accept or refuse, by id. All renewals have one id. */
+  /**
+   * The turns that it has yet to accept or refuse, by id. All renewals have one id, and their answers may come in any order.
+   * @type {Map<string, { earliest: number, count: number }>}
+   */
   unanswered = new Map();
   // Nothing has been refused since the last order that followed none.
   follows = false;
@@ -66,11 +69,9 @@ class Session {
    * @param {string} id
    */
   takeAnswered(id) {
-    const turns = this.unanswered.get(id) ?? [1];
-    const earliest = Math.min(...turns);
-    turns.shift();
-    if (!turns.length) this.unanswered.delete(id);
-    return earliest;
+    const turns = this.unanswered.get(id) ?? { earliest: 1, count: 1 };
+    if (!--turns.count) this.unanswered.delete(id);
+    return turns.earliest;
   }
 }
 
@@ -380,7 +381,8 @@ function publish(link, id, base64, writer, times) {
   link.socket.send(`{"type":"terms","follows":${link.follows},"writer":${JSON.stringify(writer)}${fields.join("")}}`);
   link.socket.send(JSON.stringify({ type: "publish", id, base64 }));
   link.follows = true;
-  if (writer.turn) link.unanswered.set(id, [...(link.unanswered.get(id) ?? []), writer.turn]);
+  const { earliest = Infinity, count = 0 } = link.unanswered.get(id) ?? {};
+  if (writer.turn) link.unanswered.set(id, { earliest: Math.min(earliest, writer.turn), count: count + 1 });
 }
 
 /**

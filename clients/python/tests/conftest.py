@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
-from venue import ROOT, Venue
+from venue import SHIM, Venue
 
 
 @pytest.fixture
@@ -16,9 +16,7 @@ def venue() -> Iterator[Venue]:
 @pytest.fixture
 def step(monkeypatch: pytest.MonkeyPatch, tmp_path: Path) -> Callable[[int], None]:
     """Sets the clock of the nodes that the test starts, so many ms ahead."""
-    subprocess.run(
-        ["cc", "-shared", "-fPIC", "-o", tmp_path / "shim.so", ROOT / "tests/record/shim.c"], check=True
-    )
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", tmp_path / "shim.so", SHIM], check=True)
     (fault := tmp_path / "fault").write_bytes(bytes(16))
     monkeypatch.setenv("LD_PRELOAD", str(tmp_path / "shim.so"))
     monkeypatch.setenv("FAULT_FILE", str(fault))

@@ -6,7 +6,7 @@ A library's program `one_step` takes one of these steps, and the commands are gi
   named, and tells the outcomes in turn. With `fail_fast` the command waits out no refusal either.
 - `subscribe` tells events until its input ends, or `until_live`. With a `cursor` it resumes from that file,
   and saves it at the end. With `resume_every` it starts afresh from its saved place after so many events.
-  With a writer `beside` it, it blocks for 50 ms after each 50 events, and writes an order at `live`. With
+  With a writer `beside` it, it blocks for 0.1 s after each 50 events, and writes an order at `live`. With
   `only_orders` it calls `orders()`.
 - `tape` tells blocks until its input ends.
 """

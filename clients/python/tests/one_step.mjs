@@ -32,7 +32,7 @@ const STEPS = {
         tell(event);
         if (event.type === "live" && until_live) subscriber.close();
         if (event.type === "live" && writer) tell(await outcome(writer.submit("after")));
-        if (writer && count % 50 === 0) Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 50);
+        if (writer && count % 50 === 0) Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 100);
         if ((resumes = ++count % resume_every === 0)) subscriber.close();
       }
     }

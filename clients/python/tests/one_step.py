@@ -87,7 +87,7 @@ def subscribe(access, start, prefixes, brief, cursor=None, **how):
             if isinstance(event, evencast.Live) and writer:
                 tell(outcome(writer.submit(b"after")))
             if writer and number % 50 == 0:
-                time.sleep(0.05)
+                time.sleep(0.1)
             if "resume_every" in how and number % how["resume_every"] == 0:
                 subscriber.close()
                 subscriber = connect(json.loads(json.dumps(subscriber.save())))

@@ -91,6 +91,19 @@ const cases = {
     assert.deepEqual(node.taken().map((it) => it.id), [second.id, third.id]);
   },
 
+  async a_refused_renewal_makes_it_repeat_no_order_and_skip_no_renewal() {
+    const [node, submit] = await opened();
+    await node.say(...node.taken().map(({ id }) => ({ type: "accepted", id })));
+    submit();
+    await node.pass(1000);
+    await node.pass(1000);
+    const [order, renewal] = node.taken();
+    // The second renewal is answered first.
+    await node.say({ type: "accepted", id: order.id }, ...["out_of_turn", "over_rate"].map((reason) => ({ type: "refused", id: renewal.id, reason })));
+    await node.pass(100);
+    assert.equal(node.taken()[0].writer.turn, renewal.writer.turn);
+  },
+
   async a_writer_renews_its_lease_however_many_turns_are_open() {
     const [node, submit] = await opened();
     for (let count = 0; count < 5000; count++) submit();

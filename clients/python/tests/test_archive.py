@@ -9,8 +9,8 @@ from itertools import islice
 import pytest
 from secure import Secure, wait_until
 from stand_in import frame, stand_in
-from test_node_clock import SHIM
 from test_other_interfaces import hear
+from venue import SHIM
 
 from evencast import Publisher, Refusal, Refused, Rejected, Subscriber, Tape, TooOld, Writer
 from evencast._connection import get_page

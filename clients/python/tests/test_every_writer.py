@@ -266,7 +266,7 @@ def test_a_lease_lasts_while_its_program_reads_a_backlog():
 
         def read(client):
             program = client.subscriber(
-                0, beside={"name": client.name, "lease_s": 3, "standby": False, "timeout_s": 60}
+                0, beside={"name": client.name, "lease_s": 6, "standby": False, "timeout_s": 60}
             )
             program.next("live")
             assert program.outcomes(1)[0]["type"] == "confirmed"
@@ -304,7 +304,7 @@ def test_a_writer_over_its_rate_does_not_spend_it_on_repeats():
         names = at_once(writers, lambda it: confirm(it, *range(1000)))
         blocks = blocks_so_far(venue, 0, "all")
     repeats = {name: sum(it.void is Void.REPEAT for it in written(blocks, name)) for name in names}
-    assert max(repeats.values()) < 200, repeats
+    assert max(repeats.values()) < 50, repeats
 
 
 def test_a_busy_writer_keeps_its_lease_while_the_tape_waits():

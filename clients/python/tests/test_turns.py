@@ -109,6 +109,15 @@ def test_a_refused_renewal_that_the_tape_has_settled_makes_it_skip_no_turn(desk)
     assert desk.sent_after(1)[0].writer.turn == 2
 
 
+def test_a_refused_renewal_makes_it_repeat_no_order_and_skip_no_renewal(desk):
+    desk.add()
+    order, renewal, _ = (desk.sent_after(it)[0].id for it in (0, 1, 1))
+    desk.hear(_wire.Acknowledgement(order, 7, False))
+    # The second renewal is answered first.
+    desk.hear(_wire.Refusing(renewal, Refusal.OUT_OF_TURN), _wire.Refusing(renewal, Refusal.OVER_RATE))
+    assert desk.sent_after(1)[0].writer.turn == 2
+
+
 def test_an_order_is_accepted_before_it_is_on_the_tape(desk):
     order = desk.add()
     desk.sent_after(0)

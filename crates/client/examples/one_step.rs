@@ -195,7 +195,7 @@ impl Subscription {
                 (Event::Live, Some(writer)) => {
                     tell_outcome(writer.submit(Submission::new("after")).await).await
                 }
-                (_, Some(_)) if count % 50 == 0 => std::thread::sleep(Duration::from_millis(50)),
+                (_, Some(_)) if count % 50 == 0 => std::thread::sleep(Duration::from_millis(100)),
                 _ => {}
             }
             if self.resume_every.is_some_and(|it| count % it == 0) {

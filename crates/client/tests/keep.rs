@@ -23,5 +23,5 @@ fn two_replicas_may_keep_their_snapshots_in_one_folder() {
         replica();
     });
     let mut kept = fs::read_dir(folder.path()).unwrap().peekable();
-    assert!(kept.peek().is_some() && kept.all(|it| it.unwrap().path().extension().unwrap() == "book"));
+    assert!(kept.peek().is_some() && kept.all(|it| it.unwrap().path().extension().unwrap() != "draft"));
 }

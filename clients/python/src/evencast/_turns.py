@@ -57,8 +57,10 @@ class _Link:
     # The last turn that it has been sent.
     sent: int = 0
     unanswered: int = 0
-    # The turns of those, by id. All renewals have one id, so they are left out.
+    # The turns of those, by id. All renewals have one id, and their answers may come in any order. So that id
+    # has the earliest, until all have been answered.
     turns: dict[int, int] = field(default_factory=dict)
+    renewals: int = 0
     # An auction accepts its orders only as it closes, so a fixed limit would also limit each auction.
     window: float = math.inf
     # Nothing has been refused since the last order that followed none.
@@ -67,6 +69,14 @@ class _Link:
     margin_s: float = 0.0
     # An order whose timeout ends before this would reach the node too late.
     too_late: float = -math.inf
+
+    def take_answered(self, id: int) -> int | None:
+        """The turn that the node has answered, or an earlier one, if that is known."""
+        if id == RENEWAL:
+            self.renewals -= 1
+            if self.renewals:
+                return self.turns.get(id)
+        return self.turns.pop(id, None)
 
 
 class Turns:
@@ -179,6 +189,11 @@ class Turns:
                 id, data, deadline_ns = _stand_in_for(turn.id), b"", _NEVER_NS
             if id != RENEWAL:
                 link.turns[id] = next_turn
+            else:
+                link.turns[id], link.renewals = (
+                    min(link.turns.get(id, next_turn), next_turn),
+                    link.renewals + 1,
+                )
             if expires_ns is None:
                 frames.append(framer(id, data, deadline_ns, link.follows, next_turn))
             else:
@@ -229,18 +244,18 @@ class Turns:
     def handle(self, now: float, message: _wire.Message) -> None:
         link = self._link
         if isinstance(message, _wire.Acknowledgement):
-            if link.turns.pop(message.id, None) and (order := self.open.get(message.id)):
+            if link.take_answered(message.id) and (order := self.open.get(message.id)):
                 order._accept(self._node, message.sequence)
                 link.margin_s = 0.0
             link.unanswered, link.window = link.unanswered - 1, link.window + 1
             return
         match message:
             case _wire.Refusing(id, Refusal.OUT_OF_TURN):
-                link.turns.pop(id, None)
+                link.take_answered(id)
                 link.unanswered -= 1
             case _wire.Refusing(id, reason):
                 # The node refuses all that follows it as out of turn.
-                refused = link.turns.pop(id, 1)
+                refused = link.take_answered(id) or 1
                 link.sent, link.unanswered = min(link.sent, refused - 1), link.unanswered - 1
                 link.follows, link.window = False, _WINDOW_AFTER_A_REFUSAL
                 # An order that came after its timeout has its turn sent again at once, empty.

@@ -69,8 +69,9 @@ struct Stint {
     /// How many of the open turns it has been sent.
     sent: usize,
     unanswered: usize,
-    /// The turns of those, by id. All renewals have one id, so they are left out.
-    turns: FxHashMap<OrderId, u64>,
+    /// By id, the earliest turn of those, and how many they are. All renewals have one id, and their answers may come in
+    /// any order.
+    turns: FxHashMap<OrderId, (u64, usize)>,
     window: Window,
     /// Nothing has been refused since the last order that followed none.
     follows: bool,
@@ -258,9 +259,11 @@ impl Turns {
         }
     }
 
-    /// The place among the open turns of the one that the node has answered, if that is known.
+    /// The place among the open turns of the one that the node has answered, or of an earlier one, if that is known.
     fn take_answered(&mut self, id: OrderId) -> Option<usize> {
-        Some(self.link.turns.remove(&id)?.checked_sub(self.settled + 1)? as usize)
+        let (earliest, count) = self.link.turns.remove(&id)?;
+        self.link.turns.extend((count > 1).then_some((id, (earliest, count - 1))));
+        Some(earliest.checked_sub(self.settled + 1)? as usize)
     }
 
     fn handle_refusal(&mut self, now: Instant, id: OrderId, reason: Refusal) {
@@ -374,7 +377,8 @@ impl Account for Turns {
                     let (id, turn) =
                         (fresh.map_or(stand_in_for(*id), |_| *id), self.settled + self.link.sent as u64);
 
-                    self.link.turns.extend((id != RENEWAL).then_some((id, turn)));
+                    let (earliest, count) = self.link.turns.entry(id).or_insert((turn, 0));
+                    (*earliest, *count) = (turn.min(*earliest), *count + 1);
                     self.send(id, order, expires, Act::Write { number, turn }, &mut send);
                 }
                 (Standing::Open(_), None) => {

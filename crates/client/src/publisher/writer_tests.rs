@@ -126,6 +126,18 @@ fn a_refused_renewal_that_the_tape_has_settled_makes_it_skip_no_turn() {
 }
 
 #[test]
+fn a_refused_renewal_makes_it_repeat_no_order_and_skip_no_renewal() {
+    let mut desk = TurnsRig::open();
+    desk.add(Submission::new("buy"));
+    let [order, renewal, _] = [Duration::ZERO, SECOND, SECOND].map(|it| desk.sent_after(it)[0].id);
+    desk.hear(Message::Accepted { id: order, sequence: 7 });
+    // The second renewal is answered first.
+    desk.hear(Message::Refused { id: renewal, reason: Refusal::OutOfTurn });
+    desk.hear(Message::Refused { id: renewal, reason: Refusal::OverRate });
+    assert_eq!(desk.sent_after(SECOND)[0].conditions.writer.unwrap().act, Act::Write { number: 5, turn: 2 });
+}
+
+#[test]
 fn orders_that_were_held_up_keep_their_spacing() {
     let mut desk = TurnsRig::open();
     (0..5).for_each(|_| drop(desk.add(Submission::new("buy").with_spacing(SECOND / 10))));
