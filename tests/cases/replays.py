@@ -2,6 +2,8 @@
 
 import time
 
+import evencast
+
 from rig import (
     Link,
     about,
@@ -20,6 +22,7 @@ from rig import (
     say,
     start,
     stop,
+    wipe,
 )
 from stage import fill, open_venue, wrap
 
@@ -141,3 +144,18 @@ def case_closed_chain_stays_a_gap():
     assert not has_gap(6)
     stop(6), start(6), need(ready(6, limit=60), "a restart")
     assert not has_gap(6)
+
+
+def case_new_disk_gives_up_a_stopped_publisher():
+    """Only node 4 still has its orders, and is down for 30 s while a subscriber resumes at a new disk."""
+    open_venue(5, clerks=(1, 2, 3), small=(1, 2, 3, 5))
+    need(confirm(4, b"first"), "the first order")
+    with evencast.Subscriber("unix:5.sock", start="beginning") as subscriber:
+        next(subscriber.orders()), time.sleep(1), subscriber.receive(0.5)
+        saved = subscriber.save()
+    stop(5), wipe(5), need(confirm(4, b"missed"), "the next order"), fill(4, 400), wrap(4)
+    need(all(any(it[0] == "gap" for it in replay(n, 4)) for n in (1, 2, 3)), "logs that have wrapped")
+    stop(4), start(5), time.sleep(1)
+    with evencast.Subscriber("unix:5.sock", start=saved) as subscriber:
+        time.sleep(30), start(4)
+        assert next(subscriber.orders()).data == b"missed"

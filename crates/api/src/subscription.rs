@@ -107,7 +107,7 @@ impl Subscription {
         }
         let mut finality = Finality::new(Arc::clone(&sources.final_ends));
         if is_from_now {
-            finality.news(cursor.clone().into_iter(), log).iter().for_each(|it| wire.send(it));
+            finality.news(cursor.clone().into_iter(), (log, &tail)).iter().for_each(|it| wire.send(it));
             holders.recap(&cursor).for_each(|event| wire.send(&Message::Event(event)));
             wire.send(&Message::Event(Event::Live));
         }
@@ -248,7 +248,7 @@ impl Subscription {
     fn settle_doubts(&mut self) {
         self.withheld.settle(|it, end| {
             let next = self.feed.position(it);
-            self.finality.stands(it, (end.min(next), next), &self.log)
+            self.finality.stands(it, (end.min(next), next), (&self.log, &self.tail))
         });
     }
 
@@ -272,7 +272,8 @@ impl Subscription {
     fn tell_finality(&mut self, publishers: Vec<NodeId>, wire: &mut Wire) {
         let checked =
             publishers.into_iter().filter(|&it| !self.checks.is_open(it) && self.diverged.is_none());
-        let news = self.finality.news(checked.map(|it| (it, self.feed.position(it))), &self.log);
+        let news =
+            self.finality.news(checked.map(|it| (it, self.feed.position(it))), (&self.log, &self.tail));
         news.iter().for_each(|it| wire.send(it));
     }
 
@@ -304,6 +305,7 @@ impl Subscription {
             }
             Err(Halt::Lapsed) => return Err(CloseReason::SlowReader),
         }
+        self.finality.handle_records(&self.records, &self.tail);
         // No later batch shows a gap at the end of a closed chain.
         let ends_replay = self.level_at.is_none() && self.tail.is_caught_up();
         let mut closings = if ends_replay { self.log.closings() } else { Vec::new() };
@@ -317,7 +319,7 @@ impl Subscription {
                 && unchecked.get() != Some(publisher)
             {
                 self.finality
-                    .news([(publisher, from)].into_iter(), &self.log)
+                    .news([(publisher, from)].into_iter(), (&self.log, &self.tail))
                     .iter()
                     .for_each(|it| wire.send(it));
             }
