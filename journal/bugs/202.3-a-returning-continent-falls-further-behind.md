@@ -24,3 +24,21 @@ One node fetched 4,000 missed orders a second at first, 16,000 at its best, and 
 **That fix did not cure it.** Among 256 real daemons with the fix, the tape at 46 returning nodes fell behind just as far. They lacked only about 170 chains, so the window can hardly have been their limit, and I had mended the cause that I could reproduce. Two that I read were on machines 7 and 12% idle. They fetched 12,000 to 17,000 missed orders a second at first, and ever fewer, with few fetches, so the last chains came slowly from their sources. A source that gets 10,000 batches a second serves with a fortieth of its thread, which I would try next. They also got 700 to 4,600 batches a second twice, and up to 7 MB/s of whole blocks. Once one had its orders, its tape gained about 3 s in each second.
 
 A second reader, a model, found that the pace let colluders' open holes lengthen honest repairs' patience. What a round counts as ahead of it is now capped at the window again, and the pace stops at 8 MiB in flight. That has no test of its own.
+
+## A third cause: neighbours fetch through each other
+
+I next guessed that all returning nodes ask the same busy publishers. In virtual time, asking a random peer before the publisher changed nothing: 0.9 to 1.3 s against 1.0 to 1.4, on nine runs. Nor did keeping the window after an empty answer. What that test showed was that the returning nodes pass nearly everything on to each other.
+
+A node asks its two feeders first, and stays with a source that helps. In a continent that returns, a feeder is always a little ahead on some chains. It serves with a fortieth of its thread, which is about 11,000 batches a second by the costs that it charges. The real nodes replayed 10,000 to 17,000 orders a second, while most of the venue served hardly any.
+
+**The fix.** A source whose answer to a catch-up is overdue goes last, for all chains, for the next half second. Live repairs take no notice of that. A near source that keeps up is still used alone.
+
+| Seconds until the last returning node has all | Before | After |
+|---|---|---|
+| `a_node_whose_neighbours_are_too_busy_catches_up_from_afar`, in virtual time | 2.6 | 0.4 |
+| 100 simulated nodes at 20,000 orders/s, of which two cities return after 10 s. One seed | 7.2 | 5.8 |
+| The same, with both of the guesses above too | | 5.7 |
+
+The replica also no longer [fetches whole blocks](202.2-an-unseen-fork-makes-members-fetch-whole-blocks.md) for what a brief disputes, and its entries keep to [the link's allowance](../one-allowance-of-the-link.md). The bug stays open until real daemons have shown a continent gain on the flow.
+
+The few other nodes that were 30 to 40 s behind in the run of 256 were the four on one machine, which lost 49% of its time to its host and was 1% idle. A fifth never heard any peer, and I did not find why.

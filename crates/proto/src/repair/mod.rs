@@ -10,6 +10,7 @@ pub(crate) mod neighbours;
 pub(crate) mod patience;
 
 mod backfill;
+mod busy;
 mod catch_up;
 mod claims;
 mod contact;
@@ -43,6 +44,7 @@ use crate::wire::batch::Header;
 use crate::wire::{Fetched, Head};
 
 use backfill::Backfill;
+use busy::Busy;
 pub(crate) use claims::Grounds;
 use claims::Trust;
 use lag::Lag;
@@ -72,6 +74,7 @@ pub(crate) struct Repair {
     asking: Pace,
     holding_up_start: usize,
     trust: Trust,
+    busy: Busy,
     lag: Lag,
     withheld: Withheld,
     pub backfill: Backfill,
@@ -292,6 +295,9 @@ impl Repair {
         {
             return Some(now.mono + DRAIN_EVERY);
         }
+        if let Some(source) = want.silent_source() {
+            self.busy.handle_overdue(now.mono, source);
+        }
         if let Some(before) = want.review(now.mono, context, streams, publisher, neighbours, &mut self.trust)
         {
             self.withheld.handle_round(publisher, before, streams.head(publisher).end);
@@ -342,7 +348,8 @@ impl Repair {
             want.is_live().then_some(Room::OneBatch)
         };
         let room = room.filter(|_| streams.store.has_room() && streams.is_within_rate(now.mono, publisher));
-        let Some(work) = room.and_then(|it| want.ask(now.mono, context, neighbours, streams, publisher, it))
+        let Some(work) =
+            room.and_then(|it| want.ask(now.mono, context, (neighbours, &self.busy), streams, publisher, it))
         else {
             return Some(now.mono + QUEUE_RETRY);
         };

@@ -12,6 +12,7 @@ use smallvec::SmallVec;
 use crate::admission::intake::Source;
 use crate::context::{Context, quorum};
 use crate::crypto::Suite;
+use crate::repair::busy::Busy;
 use crate::repair::catch_up::{CatchUp, NEAR_WINDOW_BYTES, SLICE_BYTES, plan_fetches};
 use crate::repair::claims::{Claims, Grounds, Trust};
 use crate::repair::famine::{self, Famine};
@@ -122,6 +123,11 @@ impl Want {
         let until = flows_until.filter(|&it| it > round.until);
         let wait = context.intake.wait(Source::Control(round.peer));
         until.or((!wait.is_zero()).then_some(round.until)).map(|until| until + wait)
+    }
+
+    /// The source of a catch-up's round that has had no answer.
+    pub fn silent_source(&self) -> Option<NodeId> {
+        self.round.as_ref().filter(|it| it.answer.is_none() && self.catch_up.is_under_way()).map(|it| it.peer)
     }
 
     pub fn handle_piece(&mut self, now: Instant, from: NodeId) {
@@ -351,7 +357,7 @@ impl Want {
         &mut self,
         now: Instant,
         context: &mut Context,
-        neighbours: &Neighbours,
+        (neighbours, busy): (&Neighbours, &Busy),
         streams: &Streams<L>,
         publisher: NodeId,
         room: Room,
@@ -359,7 +365,14 @@ impl Want {
         self.suspects.clear();
         let (head, frontier) = (streams.head(publisher).end, streams.frontier(publisher));
         let hole = self.first_hole(streams, publisher);
-        let source = self.catch_up.source.take().or_else(|| self.search.next_holder(hole.clone()));
+        let is_long = self.catch_up.is_under_way();
+        let is_busy = |peer| is_long && busy.has(now, peer);
+        let source = self
+            .catch_up
+            .source
+            .take()
+            .filter(|&it| !is_busy(it))
+            .or_else(|| self.search.next_holder(hole.clone()));
         let source = source.filter(|&peer| context.is_up(peer));
         let mut afar = if source.is_none() { self.famine.sources(context, self.turn) } else { Vec::new() };
         if !afar.is_empty() {
@@ -367,7 +380,7 @@ impl Want {
         }
         let peer = source
             .or(afar.first().copied())
-            .or_else(|| self.choose_source(context, neighbours, publisher))?;
+            .or_else(|| self.choose_source(context, neighbours, publisher, is_busy))?;
         let (window_bytes, others_bytes) = match room {
             Room::Window { others_bytes } if self.awaits_publisher => (NEAR_WINDOW_BYTES, others_bytes),
             Room::Window { others_bytes } => (self.catch_up.round_bytes(), others_bytes),
@@ -451,6 +464,7 @@ impl Want {
         context: &mut Context,
         neighbours: &Neighbours,
         publisher: NodeId,
+        is_busy: impl Fn(NodeId) -> bool,
     ) -> Option<NodeId> {
         let mut sources: SmallVec<[NodeId; 16]> = neighbours.feeders().collect();
         sources.extend(neighbours.near().take(6).choose(&mut context.rng));
@@ -461,7 +475,7 @@ impl Want {
         sources.sort_by_key(|&peer| (context.rtt(peer) > reach, !self.claims.is_from(peer)));
         sources.push(publisher);
         sources.extend(context.random_peer());
-        sources.sort_by_key(|&peer| self.turns.rank(peer));
+        sources.sort_by_key(|&peer| (is_busy(peer), self.turns.rank(peer)));
         let distinct =
             |&(place, peer): &(usize, &NodeId)| context.is_up(*peer) && !sources[..place].contains(peer);
         let choices: SmallVec<[NodeId; 16]> =

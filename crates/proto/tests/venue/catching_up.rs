@@ -244,3 +244,38 @@ fn a_far_node_that_lacks_a_little_of_many_chains_fetches_them_together() {
     let lacked = ends(&mut net, PUBLISHERS).iter().zip(&missed).filter(|(has, end)| has < end).count();
     assert_eq!(lacked, 0);
 }
+
+/// 202.3.
+#[test]
+fn a_node_whose_neighbours_are_too_busy_catches_up_from_afar() {
+    const FAR: usize = 12;
+    const LATE: usize = 15;
+    let mut net = Net::new(LATE + 1, 2).with_clerks(0..4);
+    net.places_us = Vec::from_iter((0..=LATE).map(|it| u64::from(it >= FAR) * 50_000));
+    net.is_tapped = false;
+    for node in 0..=LATE {
+        // A link that is said to be slow stands for a thread that others have filled.
+        net.link_mbit_s = if (FAR..LATE).contains(&node) { 20 } else { 10_000 };
+        net.start(node);
+    }
+    net.run(ms(3500));
+    net.wait_until_open();
+    net.tape().fetched_bytes_per_s = 1.0;
+    let round = |net: &mut Net| {
+        (0..FAR).for_each(|publisher| _ = net.publish(publisher, 1, 4000, Duration::ZERO));
+        net.run(ms(20));
+    };
+    let ends = |net: &mut Net, node| {
+        Vec::from_iter((0..FAR).map(|it| net.core(node).store().last(id(it)).map(|it| it.header().end())))
+    };
+    net.passes = Box::new(|from, to| from.max(to) < LATE);
+    (0..100).for_each(|_| round(&mut net));
+    let (missed, healed_at) = (ends(&mut net, 0), net.now);
+    heal(&mut net);
+    while ends(&mut net, LATE).iter().zip(&missed).any(|(has, end)| has < end) {
+        round(&mut net);
+        net.run(ms(80));
+    }
+    // Its two feeders need 1.9 s for it.
+    assert!(net.now - healed_at < ms(1000), "{:?}", net.now - healed_at);
+}

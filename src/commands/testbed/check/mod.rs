@@ -261,7 +261,10 @@ fn report(record: &[TimedFact], crashes: &[String], out: Option<&Path>) -> anyho
     }
     crashes.iter().for_each(|crash| println!("CRASH: {crash}"));
     print!("{}{verdict}", verdict.tally);
-    anyhow::ensure!(verdict.tally.deliveries > 0, "no order was delivered, so the record shows nothing");
+    anyhow::ensure!(
+        verdict.tally.deliveries + verdict.tally.counted > 0,
+        "no order was delivered, so the record shows nothing"
+    );
     Ok(verdict.is_clean() && crashes.is_empty())
 }
 
