@@ -25,4 +25,4 @@ A binary stream that has never sent `terms` is told `overloaded` in place of `ol
 of one attempt alone, so the retry ends unknown and other orders go on. `id_reused` was rejected, since they take it to mean that no attempt was
 published. Giving the first number would have brought back bug 3.3. The cost is that such a client is told the wrong cause.
 
-`a_client_that_knows_no_terms_gets_no_refusal_that_came_with_them` in crates/api/tests/server/publishing.rs shows it.
+The case and its test were deleted after 0.5.0, with the rest of the code for programs from before 0.4.0.

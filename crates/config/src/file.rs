@@ -141,13 +141,6 @@ pub(crate) fn read_text(path: &Path) -> Result<String, FileError> {
     Ok(text)
 }
 
-pub(crate) fn read_if_present(path: &Path) -> Result<Option<Vec<u8>>, FileError> {
-    match fs::read(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-        read => read.map(Some).map_err(|error| FileError::new(path, error)),
-    }
-}
-
 /// Reads a file that other users must not be able to read.
 pub(crate) fn read_secret(path: &Path) -> Result<zeroize::Zeroizing<String>, FileError> {
     let text = zeroize::Zeroizing::new(read_text(path)?);

@@ -1,7 +1,6 @@
 //! The roster in force at a node or a post: its venue file, judged by what its data directory remembers. Daemons
 //! and commands all read it here, so what a command passes, the daemon accepts.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 
 use evencast_roster::{Chain, Founding, History, Refusal, differing_member, differing_terms};
@@ -9,7 +8,6 @@ use evencast_types::Roster;
 
 use crate::file::{self, FileError, beside};
 use crate::node::log_dir_in;
-use crate::old_members;
 use crate::permit::Permit;
 use crate::signed::write_bare_chain;
 use crate::tape_rosters;
@@ -22,18 +20,16 @@ pub fn kept_venue_file(data_dir: &Path) -> PathBuf {
 
 pub fn keep_chain(data_dir: &Path, chain: &Chain) -> Result<(), FileError> {
     write_bare_chain(&kept_venue_file(data_dir), chain)
-        .inspect(|()| drop(fs::remove_file(old_members::file_in(data_dir))))
 }
 
 /// As `keep_chain`, in a venue that has named no signers.
 pub fn keep_founding(data_dir: &Path, roster: &Roster) -> Result<(), FileError> {
     let kept = kept_venue_file(data_dir);
     if kept.exists() { Ok(()) } else { write_venue(&kept, roster) }
-        .inspect(|()| drop(fs::remove_file(old_members::file_in(data_dir))))
 }
 
 pub fn has_run(data_dir: &Path) -> bool {
-    [kept_venue_file, log_dir_in, old_members::file_in].iter().any(|file_in| file_in(data_dir).exists())
+    [kept_venue_file, log_dir_in].iter().any(|file_in| file_in(data_dir).exists())
 }
 
 /// Tells the commands that edit the file at `path`, and know of no node, that `roster` has run.
@@ -105,7 +101,6 @@ fn read_with_kept(permit: &Permit) -> Result<(Venue, Option<FileError>), FileErr
     let offered = read_venue_file(path)?;
     let kept_file = kept_venue_file(data_dir);
     let Some(kept) = read_kept(&kept_file)? else {
-        old_members::check(data_dir, &offered.roster, path)?;
         if !has_run(data_dir) {
             check_first_sight(path, &offered.roster)?;
         }

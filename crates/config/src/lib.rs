@@ -11,7 +11,6 @@ mod in_force;
 mod key;
 mod lock;
 mod node;
-mod old_members;
 mod permit;
 mod post;
 mod posts;

@@ -9,7 +9,6 @@ use evencast_roster::{Chain, Founding, Signers, Terms};
 use tempfile::TempDir;
 
 const RELEASE_2: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/fixtures/release-0.2.0");
-const RELEASE_3: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/fixtures/release-0.3.0/unsigned");
 const ENDING: &str = "# end of venue file\n";
 
 fn member(id: u8, name: &str, key: u8) -> String {
@@ -180,30 +179,8 @@ fn a_permit_allows_the_first_block_of_its_own_venue_until_it_is_spent() {
 }
 
 #[test]
-fn the_members_that_the_third_release_kept_guard_the_first_start_and_then_go() {
-    let (node, whole) = (Node::new(), fs::read_to_string(format!("{RELEASE_3}/venue.toml")).unwrap());
-    fs::copy(format!("{RELEASE_3}/ams/members"), node.path("members")).unwrap();
-    let revoked = whole.split_once("key = \"").unwrap().1.split_once('"').unwrap().0;
-    let present = &whole[whole.rfind("keys = [").unwrap() + 9..][..64];
-    node.refuses(&whole.replace(present, revoked), "member 3 has an ended key again");
-    node.refuses(&whole.replace("retired_ids = [4]", ""), "member 4 is gone");
-    node.refuses(&(whole.replace("retired_ids = [4]", "") + &member(4, "sin", 4)), "member 4 has left");
-    node.start(&whole).unwrap();
-    assert!(!node.path("members").exists());
-}
-
-#[test]
-fn the_ids_that_the_second_release_kept_still_guard_a_venue_with_no_signers() {
-    let (node, whole) = (Node::new(), of_release_2("unsigned.toml"));
-    fs::write(node.path("members"), of_release_2("ams/members")).unwrap();
-    node.refuses(&format!("{}{ENDING}", &whole[..whole.find("[[member]]").unwrap()]), "member 1 is gone");
-    node.start(&whole).unwrap();
-}
-
-#[test]
 fn a_node_that_has_lost_its_rosters_starts_from_an_older_signed_file() {
     let node = Node::new();
-    fs::write(node.path("members"), r#"["release-two",[1,2,3,6]]"#).unwrap();
     for file in ["founding.toml", "venue.toml", "founding.toml"] {
         node.start(&of_release_2(file)).unwrap();
         fs::remove_file(node.path("rosters.toml")).unwrap();

@@ -413,13 +413,9 @@ impl Connection {
     pub(super) fn refuse(&mut self, answer: &Answer, reason: Refusal, context: &Context) {
         let Answer { id, has_said_retry, may_repeat, .. } = *answer;
         context.tally.orders_refused.add(1);
-        // A binary client that knows no terms cannot decode `old_id`. It would take `id_reused` to mean that no
-        // attempt was published, so it gets a refusal that speaks of this attempt alone.
-        let is_known = reason != Refusal::OldId || self.has_sent_terms || self.wire.is_websocket();
-        let reason = if is_known { reason } else { Refusal::Overloaded };
         if self.phase == Phase::Streaming {
             // A client that resends without saying so must not take the refusal for the end of its order.
-            if let Some(sequence) = may_repeat.filter(|_| is_known) {
+            if let Some(sequence) = may_repeat {
                 self.wire.send(&Message::Unknown { id, sequence });
             }
             // Those two rule out every attempt.

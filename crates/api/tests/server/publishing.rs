@@ -132,23 +132,6 @@ async fn the_node_keeps_the_terms_of_each_order() {
 }
 
 #[tokio::test]
-async fn a_client_that_knows_no_terms_gets_no_refusal_that_came_with_them() {
-    let rig = Rig::unix();
-    rig.core().refusal = Some(Refusal::OldId);
-    let (mut connection, _) = Connection::open(&rig.target).await.unwrap();
-    for expected in [Refusal::Overloaded, Refusal::OldId] {
-        connection.send(&Request::Publish { id: OrderId(1), order: "buy".into() });
-        let reason = loop {
-            if let Message::Refused { reason, .. } = connection.receive().await.unwrap() {
-                break reason;
-            }
-        };
-        assert_eq!(reason, expected);
-        connection.send(&Request::Terms(Terms::default()));
-    }
-}
-
-#[tokio::test]
 async fn a_retry_outlasts_the_refusals_of_a_restarting_node() {
     let rig = Rig::unix();
     rig.core().confirms = false;
