@@ -89,7 +89,7 @@ fn a_post_hears_of_signed_rosters_from_its_owner() {
 
     venue.ok("venue propose remove b");
     venue.ok("venue sign --key s.key --reviewed-at-node");
-    wait_until(|| venue.run("venue submit --config a.toml").status.success());
+    wait_until(|| venue.run("venue submit --gone --config a.toml").status.success());
     wait_until(|| std::fs::read_to_string(venue.path("post.out")).unwrap().contains("roster 2 "));
 }
 
