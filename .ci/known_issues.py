@@ -14,8 +14,6 @@ ROOT = Path(__file__).resolve().parents[1]
 ID = r"\d+\.\d+"
 PAGE = "docs/known-issues.md"
 OPEN, UNTESTED, LIMIT = " (open)", " (open, no test in CI)", " (a limit)"
-# The README covers every bug in these sections of the page, and names them in comments beside its lines.
-GRAVE = ["Orders can be lost", "A member can read early", "A client can get a wrong answer", "Security"]
 
 
 def section(text: str, heading: str) -> str:
@@ -54,12 +52,11 @@ def faults() -> Iterator[str]:
     )
     journal, held, page = tested | untested, set(expected_failures("open bug")), (ROOT / PAGE).read_text()
     readme = cited(section((ROOT / "README.md").read_text(), "Known issues"), "<!-- ", " -->")
-    grave = {bug for heading in GRAVE if f"\n## {heading}\n" in page for bug in cited(section(page, heading))}
     unmarked = f'but no title in journal/bugs marks it "{OPEN.strip()}"'
     for bugs, fault in [
         (journal - cited(page), f"is open in the journal, but {PAGE} leaves it out"),
         (cited(page) - journal, f"is in {PAGE}, {unmarked}"),
-        (grave - readme, "is a loss, an early read, a wrong answer or a hole, but README.md leaves it out"),
+        (journal - readme, "is open in the journal, but no comment in README.md's known issues names it"),
         (readme - journal, f"is in README.md, {unmarked}"),
         (tested - held, "is open, but CI runs no test of it that is expected to fail"),
         (untested & held, f'has a test in CI now, so its title must end in "{OPEN.strip()}"'),

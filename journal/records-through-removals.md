@@ -22,8 +22,8 @@ A model that had not written the code recorded real clients at 9908af50, for 45 
 
 ## What looked like a breach
 
-- The series blamed one order's place among its trader's calls. The test had itself replaced that order in a forged second version, and the library's retry came later. `series_check.py` should excuse that.
-- The manual says that a later block "is given up with its orders". In fact the publishers' logs put those orders on the new tape, displaced. A plain order then counts, and a writer's is void once its lease has lapsed. A trader that sends such an order anew would double it, so the manual should say so.
+- The series blamed one order's place among its trader's calls. The test had itself replaced that order in a forged second version, and the library's retry came later. `series_check.py` now excuses just the orders that the series replaced.
+- The manual says that a later block "is given up with its orders". In fact the publishers' logs put those orders on the new tape, displaced. A plain order then counts, and a writer's is void once its lease has lapsed. A trader that sends such an order anew would double it, so the manual now says so.
 
 ## Leads that there was no time for
 

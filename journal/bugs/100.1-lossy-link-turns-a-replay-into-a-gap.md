@@ -1,4 +1,4 @@
-# 100.1: A link that loses datagrams turns a replay into a gap (open, no test in CI)
+# 100.1: A link that loses datagrams turns a replay into a gap (open)
 
 A tester, a model, found it by reading the backfill's code.
 
@@ -50,3 +50,5 @@ The wait is now 90 s if the publisher itself seems to hold the range, and counts
 ## State
 
 The gap is fixed, though a replay over such a link is slow. At a loss of 20% it missed the script's 60 s, and ended within 200 s. So the script stays, and the bug is open as a matter of speed. A publisher that gets no batch across in 90 s counts as out of reach, as does any other peer after 15 s.
+
+`nor_does_it_make_a_replay_crawl` is expected to fail. In virtual time, 1.1 MB took 45 to 75 s on three seeds at that loss, where the script's pace allows 8.

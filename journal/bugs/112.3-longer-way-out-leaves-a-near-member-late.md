@@ -1,4 +1,4 @@
-# 112.3: a longer route out of a publisher's site leaves a near member late (open, no test in CI)
+# 112.3: a longer route out of a publisher's site leaves a near member late (open)
 
 **Found by** a tester, a model, on real daemons and Linux routers at 876cbb38.
 
@@ -24,3 +24,5 @@ A log showed why. Once the grown link was checked, the next trace found the hop 
 
 ## State
 Open for the time that the link is long, since that draws the same replies as a tenant's queue.
+
+`a_longer_route_out_leaves_no_near_member_late` in crates/survey/tests is expected to fail. The model has a delay in both directions in place of the longer link, and the member is 20 ms late there.

@@ -64,4 +64,4 @@ The wait is still open, as that of [76.10](76.10-floods-keep-sites-unseen-after-
 | Give a large lot more probes until its sites are seen | The busiest router already got 695 a second (5.12) |
 | Let audits wait until a lot's sites are seen | It wins a quarter at most, and a moved address would pay for longer |
 
-[Later changes](../large-start.md) took the wait to 68 s, on one seed, and raised the limit of 0.5% to 0.85%.
+[Later changes](../large-start.md) took the wait to 68 s, on one seed, and raised the limit of 0.5% to 0.85%. Five of them were later taken back, the release took 138 s, and the limit is 0.5% again.

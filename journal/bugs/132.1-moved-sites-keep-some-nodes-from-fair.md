@@ -13,3 +13,5 @@ On seed 13206, at 110 s, all seven honest nodes that did not say `fair` gave the
 A node allows for 15% liars and 5% besides. All twelve colluders are adrift, and so late for every sender, which uses up the first allowance. By that count, a sender with more than three late honest peers is then over the limit. The verdict is true, and with no attack the liars' allowance only hides those peers.
 
 A wider allowance would let a node say `fair` while a fifth of the honest members are late, so none was tried. The remedy is to serve the honest peers on time, by posts or by [114.1](114.1-a-full-size-start-does-not-settle.md)'s first sights.
+
+**CI has no test of it**, since it takes minutes of simulated time among 80 nodes, and changes of the probes move it from seed to seed. The command above shows it in the report's opening.

@@ -1,4 +1,4 @@
-# 141.1: a dead publisher's last orders land far apart (open, no test in CI)
+# 141.1: a dead publisher's last orders land far apart (open)
 
 **Found by** a model that studied bursts in the simulator, at 475c4788.
 
@@ -8,3 +8,5 @@
 
 ## State
 It is open. One fix was built, and gained too little to keep.
+
+`a_dead_publishers_last_orders_land_within_a_round_trip` in testbed/sim/tests is expected to fail. Among 100 simulated nodes, the spread is 0.9 s at p90.

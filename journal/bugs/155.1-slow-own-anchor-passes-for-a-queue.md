@@ -1,4 +1,4 @@
-# 155.1: A sender's slow anchor passes for a queue in its uplink (open, no test in CI)
+# 155.1: A sender's slow anchor passes for a queue in its uplink (open)
 
 A model traced it on real Linux routers, after [a tester](122.2-openings-count-as-missed-copies.md#a-second-tester) had seen a liar gain 3.4 ms there.
 
@@ -18,3 +18,5 @@ The review could not find that slowness. The two routers below the anchor are sl
 
 ## State
 It is open, and errs on the safe side for a queue. Listing the anchor's `slow_hop_us` from the provider's figures should end it, which was not run.
+
+`a_senders_slow_anchor_is_no_queue` rehearses that venue in virtual time, and is expected to fail. Two liars gain 2.9 and 3.3 ms there, and the sender says `fair`.

@@ -7,3 +7,5 @@
 ## State
 
 Open. [Pacing the link did not help](../slow-clerks.md#after-a-lost-quorum). Next to try is a leader that proposes only once a quorum has acknowledged most of its last proposal. Two causes that hold on any link are fixed as [199.2](199.2-a-returning-quorum-is-held-up.md), and narrow links were not run again.
+
+**CI has no test of it**, since it shows only among a thousand publishers or more. The commands above are its benchmark.

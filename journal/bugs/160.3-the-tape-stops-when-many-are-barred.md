@@ -24,3 +24,7 @@ My first guess was that a leader waits for batches that its first blocks do not 
 `sim tape --scenario cut-off --nodes 1000 --flow capped` shows it with no cheat, if the clerks are charged for their work. A leader then sends 40 to 60 MB/s. Two ways to have the clerks name fewer different late rows were built, and neither changed that. [badly-served-batches](../badly-served-batches.md) has the figures. A charged run does not repeat exactly, so CI has no test of it.
 
 Cheaper clerks and seven more trials did not meet the goal either. [catching-up](../catching-up.md) shows that the late batches' whole rows are what holds it back. It also has a run of 4,000 publishers in which forks still stopped the tape.
+
+**Only a timing shows it**, since simulated clerks are charged the time that their work really takes. The benchmark is:
+
+    evencast sim tape --scenario cut-off --nodes 1000 --flow capped --real-signatures --charge 1.5

@@ -1,4 +1,4 @@
-# 163.1: Listed sites are late for their last links on real routers (open, no test in CI)
+# 163.1: Listed sites are late for their last links on real routers (open)
 
 A model found it on real Linux routers, at 2116d786, among [32 new venues](../routes-that-shorten.md#on-real-routers).
 
@@ -9,3 +9,5 @@ On seed 16320, two members were up to 1.1 ms late with the same cause, in one of
 
 ## State
 It is open, and not traced. No liar gained in either venue. The first may be [53.1](53.1-longer-link-into-a-border.md), where a route enters a border router by a longer link than the listed one.
+
+`a_listed_member_on_a_border_routers_own_lan_is_on_time` rehearses seed 16302 in virtual time, and is expected to fail, with the same 11.7 ms. That gives a lead: the late member takes its own uplink to hold a queue of 23.3 ms, which is twice as much.

@@ -7,3 +7,7 @@ On seed 10, node 26 was still `surveying` after 300 s, because too many of its p
 
 ## State
 It is open, and not traced. That test allows 300 s and takes 213 s on its own seed, so a change that only moves the probes' timing may fail it.
+
+**CI has no test of it**, since one seed in ten shows it, and any change to the probes changes which. This ignored test passes while one of those ten does, and seed 10 still did when it was written:
+
+    cargo test -p evencast-survey --test estimator within_five_minutes -- --ignored

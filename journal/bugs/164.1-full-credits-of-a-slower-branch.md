@@ -8,3 +8,7 @@ A model found it in the simulator at 2ed137f4, while it [checked rough credits](
 
 ## State
 It is open.
+
+**CI has no test of it**, since it needs 200 nodes and rests on the probes' luck. This ignored test passes while the bug shows, and found credits over 3 ms too high when it was written:
+
+    cargo test --test attacks soon_after_a_large_venue -- --ignored

@@ -6,3 +6,5 @@
 
 ## State
 Open. A run takes 79 GB.
+
+**CI has no test of it**, since no machine of CI's has that memory. The benchmark is `bench/figures.py run calm-10000`.

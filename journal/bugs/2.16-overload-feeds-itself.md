@@ -74,3 +74,5 @@ That cause [has since been mended](../chains-in-a-burst.md), and a ration now en
 - A node that is no clerk refused nothing while no block came, since it could not tell starved clerks from a lost quorum. That is fixed. A starved clerk now says so in answer to each claim of reach, which comes every 4 s, and the door goes by the word of a third of them. It costs no datagram while the tape keeps up. `a_member_learns_from_a_third_of_the_clerks_that_they_starve_but_not_of_a_lost_quorum` in `crates/node` shows the word, and `a_member_refuses_orders_while_starved_clerks_make_no_block` in `crates/proto` the door. It was not played on daemons.
 
 `at_its_capacity_it_recovers_within_ten_seconds_of_a_pause` in `testbed/sim` showed the second point. It passes now that a node sends [fewer digests and rations](../fewer-datagrams.md), although the capacity has risen from 160 to 190 orders a second. The old workload has not been run again on real daemons, so the bug stays open.
+
+**Only a timing shows it**, on real daemons that share a few cores, so CI has no test of it. The benchmark is `bench/overload.py`, which exits with 1 if a limit is missed.

@@ -162,3 +162,5 @@ The refusals at the simulated capacity are open, after two real attempts. [One](
 The other dropped a second copy as it queued. No seed of 25 then refused 1% at 160 orders a second, against 7, and the worst refused 0.5%. But a fifth past that load only 3.2% were refused, where the test wants 5%, so just 4 seeds kept both limits. It had only moved the capacity, and mostly in the simulator, since a daemon already drops a second copy unopened. It was not kept.
 
 That change has since been [kept with others](../fewer-datagrams.md#the-slow-hosts-capacity), and the capacity measured again. It is 190 orders a second, at which the worst of 25 seeds refuses 2.4%. The strict test is still expected to fail.
+
+Two more tests passed by their seeds: that of busy publishers on slower hosts, and that of a new disk among ended keys. Each now has [a sibling on other seeds](../undoing-what-was-eased.md), which is expected to fail.

@@ -94,6 +94,23 @@ fn held_replies_earn_a_site_that_is_adrift_nothing_on_any_seed() {
     }
 }
 
+#[test]
+#[ignore = "any change to the probes changes which seeds show it"]
+#[should_panic(expected = "open bug 164.1")]
+fn no_credit_is_too_high_soon_after_a_large_venue_starts() {
+    let calm = RunOptions {
+        nodes: 200,
+        profile: ProfileName::Routed,
+        colluders: 0.0,
+        attack: None,
+        ..listed("", 1)
+    };
+    let mut simulation = cold_start(&calm);
+    wait(&mut simulation, 40_000);
+    let credits = credits_over(300, &simulation, |_| true);
+    assert!(credits.is_empty(), "open bug 164.1: {credits:#?}");
+}
+
 /// A router in the middle of a route may answer by a longer way back than the site behind it. On these seeds the
 /// moved sites have anchors.
 #[test]

@@ -134,21 +134,29 @@ fn at_twice_its_capacity_it_shows_fresh_orders_fairly_and_refuses_the_rest_evenl
     assert!(taken.iter().all(|orders| (0.8..1.2).contains(&(orders / mean))), "{taken:?}");
 }
 
-fn busy_publishers_are_timely_and_hardly_refused(slowdown: u32) -> bool {
-    let report = play(&[(7.0, 1.0, ""), (5.0, 1.0, "")], (100, slowdown), |options| options.rate = 1200.0);
+fn busy_publishers_are_timely_and_hardly_refused(slowdown: u32, run: u64) -> bool {
+    let report = play(&[(7.0, 1.0, ""), (5.0, 1.0, "")], (100, slowdown), |options| {
+        (options.rate, options.seed) = (1200.0, options.seed + run);
+    });
     report.phases[1].timely_share > 0.95 && report.phases[1].refused * 100 < report.phases[1].orders
 }
 
 /// Unbatched, these hosts can read about 400 orders a second.
 #[test]
 fn busy_publishers_meet_their_rations_by_batching_and_then_refuse_hardly_any() {
-    assert!(busy_publishers_are_timely_and_hardly_refused(45));
+    assert!(busy_publishers_are_timely_and_hardly_refused(45, 0));
 }
 
 /// 130.2. Notices on the core thread made these hosts fall behind.
 #[test]
 fn so_do_they_on_hosts_that_are_a_third_slower() {
-    assert!(busy_publishers_are_timely_and_hardly_refused(60));
+    assert!(busy_publishers_are_timely_and_hardly_refused(60, 0));
+}
+
+#[test]
+#[should_panic(expected = "open bug 6.4")]
+fn so_do_they_on_other_seeds() {
+    assert!((1..=12).all(|run| busy_publishers_are_timely_and_hardly_refused(60, run)), "open bug 6.4");
 }
 
 #[test]

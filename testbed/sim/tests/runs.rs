@@ -144,3 +144,15 @@ fn real_clerks_keep_the_tape_going_beside_real_cores_while_one_offers_a_lost_ope
     let lags_ms = report.extra["tape_lags_ms"].as_array().unwrap();
     assert!(lags_ms.len() >= 8 && lags_ms.iter().all(|it| it.as_u64().unwrap() < 1500), "{lags_ms:?}");
 }
+
+/// A peer that lacks an order is at most 150 ms from one that has it.
+#[test]
+#[should_panic(expected = "open bug 141.1")]
+fn a_dead_publishers_last_orders_land_within_a_round_trip() {
+    let scenario = Some(concat!(env!("CARGO_MANIFEST_DIR"), "/scenarios/dead-publishers.toml").into());
+    let options =
+        RunOptions { nodes: 100, rate: 100.0, colluders: 0.0, scenario, ..small(EstimatorName::DirectPing) };
+    let report = run(&options, &SimOptions { no_twin: true, ..quick() });
+    let spread_us = report.interrupted_head_start_us.p90.unwrap();
+    assert!(spread_us < 300_000.0, "open bug 141.1: {spread_us} us");
+}

@@ -281,6 +281,19 @@ fn a_brief_review_finds_false_facts_among_4000_nodes() {
 }
 
 #[test]
+#[should_panic(expected = "open bug 157.1")]
+fn a_large_review_contradicts_no_true_fact() {
+    let listed = RunOptions { vouch: Vouch::All, pin_subnets: true, ..RunOptions::default() };
+    let venue =
+        Venue::build(&RunOptions { profile: ProfileName::Routed, nodes: 4000, seed: 5, ..listed }).unwrap();
+    let sites = [venue.applications(), Vec::new()];
+    let all = review_briefly_from(&venue.network, venue.signers()[0], sites, [1; 32], &mut Linux);
+    let findings = all.reviews.iter().flat_map(|it| &it.findings);
+    let contradictions = findings.filter(|it| it.objects() && it.outcome == Outcome::Contradicted).count();
+    assert!(contradictions == 0, "open bug 157.1: {contradictions}");
+}
+
+#[test]
 #[ignore = "prints the figures of journal/admitting-thousands.md"]
 fn brief_and_full_reviews_compared() {
     for profile in [ProfileName::Clean, ProfileName::Internet, ProfileName::Routed] {

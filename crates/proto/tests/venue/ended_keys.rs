@@ -19,7 +19,17 @@ fn batches(net: &Net, node: usize, publisher: usize) -> Vec<Batch> {
 
 #[test]
 fn a_new_disk_fetches_many_chains_under_ended_keys_without_a_pause() {
-    let mut net = Net::new(16, 1).with_clerks(14..16);
+    assert!(bad_signatures_at_a_new_disk(1) <= 20);
+}
+
+#[test]
+#[should_panic(expected = "open bug 6.4")]
+fn so_does_it_on_other_seeds() {
+    assert!((2..=8).all(|seed| bad_signatures_at_a_new_disk(seed) <= 20), "open bug 6.4");
+}
+
+fn bad_signatures_at_a_new_disk(seed: u64) -> u64 {
+    let mut net = Net::new(16, seed).with_clerks(14..16);
     net.places_us.fill(0);
     let mut net = net.started();
     let orders: Vec<_> = (0..14).map(|node| net.publish(node, 300, 100, ms(3))).collect();
@@ -39,7 +49,8 @@ fn a_new_disk_fetches_many_chains_under_ended_keys_without_a_pause() {
     assert!(net.core(0).health().refusal.is_none());
     assert!((0..14).all(|publisher| net.handed_over(0, publisher) == orders[publisher]));
     let counters = net.core(0).counters();
-    assert!(counters.dropped_bad_signature <= 20 && counters.dropped_over_rate < 500, "{counters:?}");
+    assert!(counters.dropped_over_rate < 500, "{counters:?}");
+    counters.dropped_bad_signature
 }
 
 #[test]

@@ -224,8 +224,8 @@ fn the_wait_for_a_dead_publisher_costs_none_of_the_orders_that_peers_retire_mean
     assert!(net.handed_over(4, 0) == held, "{} of {}", net.handed_over(4, 0).len(), held.len());
 }
 
-/// A subscriber at node 3 needs twenty large batches that only their publisher holds.
-fn assert_replayed_whole(seed: u64, spoil: impl FnOnce(&mut Net)) {
+/// A subscriber at node 3 needs twenty large batches that only their publisher holds. Returns how many seconds it waits.
+fn assert_replayed_whole(seed: u64, spoil: impl FnOnce(&mut Net)) -> u64 {
     let mut net = Net::new(4, seed).started();
     let burst = |_| {
         net.run(ms(300));
@@ -237,6 +237,7 @@ fn assert_replayed_whole(seed: u64, spoil: impl FnOnce(&mut Net)) {
     let last = net.core(3).store().last(id(0)).unwrap().header().previous;
     net.core(3).store_mut().asked = Some(Hole { publisher: id(0), after: firsts[0], last, is_damage: false });
     spoil(&mut net);
+    let asked_at = net.now;
     while net.core(3).store().asked.is_some() {
         net.run(ms(1000));
     }
@@ -246,12 +247,23 @@ fn assert_replayed_whole(seed: u64, spoil: impl FnOnce(&mut Net)) {
         std::ops::ControlFlow::Break(())
     });
     assert_eq!(oldest, firsts[0], "seed {seed}");
+    (net.now - asked_at).as_secs()
 }
 
 /// 100.1.
 #[test]
 fn a_lossy_link_turns_no_replay_into_a_gap() {
-    (0..8).for_each(|seed| assert_replayed_whole(seed, |net| net.loss = 0.25));
+    for seed in 0..8 {
+        assert_replayed_whole(seed, |net| net.loss = 0.25);
+    }
+}
+
+/// The script on real daemons allows a minute for 8 MB, and this is 1.1 MB.
+#[test]
+#[should_panic(expected = "open bug 100.1")]
+fn nor_does_it_make_a_replay_crawl() {
+    let seconds = [0, 1, 2].map(|seed| assert_replayed_whole(seed, |net| net.loss = 0.2));
+    assert!(seconds.iter().all(|&it| it <= 8), "open bug 100.1: {seconds:?} s");
 }
 
 /// 100.2.

@@ -266,6 +266,16 @@ fn a_pulsed_queue_on_its_own_routes_degrades_a_publisher_until_it_has_gone() {
 }
 
 #[test]
+#[should_panic(expected = "open bug 212.5")]
+fn so_does_a_pulsed_queue_of_under_ten_milliseconds() {
+    let mut net = metro_with_complainers(Duration::ZERO);
+    let shallow = |at: Instant| at + (pulsed_queue(at) - at).saturating_sub(ms(32));
+    net.queued_until = Box::new(move |from, to, at| if to >= 8 && from == 0 { shallow(at) } else { at });
+    let said = trade(&mut net, 40);
+    assert!(said[20..] == [Readiness::Degraded; 20], "open bug 212.5: {said:?}");
+}
+
+#[test]
 fn a_publishers_clock_that_is_set_back_now_and_then_makes_no_stragglers() {
     let mut net = line(8, TIGHT);
     for _ in 0..3 {

@@ -119,6 +119,31 @@ fn a_link_that_has_grown_is_checked_only_until_it_has_long_been_quick_again() {
     assert!(margin_ms(20, 3) >= 19, "the second wait was no longer than the first");
 }
 
+/// The model has no longer link, but a delay that stands in both directions draws the same replies.
+#[test]
+#[should_panic(expected = "open bug 112.3")]
+fn a_longer_route_out_leaves_no_near_member_late() {
+    let mut network = harness::network(Profile::CLEAN, MEMBERS - 2, 1);
+    let (sender, [_, border, _]) = add_site(&mut network, Duration::ZERO);
+    let subnet = network.add_subnet(border);
+    let near = network.add_host(subnet, 150_000).unwrap();
+    let mut venue = started(network, |network| {
+        roster(network, |site, is_near| {
+            Some(PrefixNote { gateway: site.gateway.filter(|_| !is_near), ..site })
+        })
+    });
+    let [before_us, after_us] = [0, 10_000].map(|us: i64| {
+        let ns = us as u32 * 1000;
+        venue.network.apply(&Change::Queue { router: border, up_ns: ns, down_ns: ns });
+        venue.input(sender.index(), |node, now| node.handle_demand(now));
+        venue.run(seconds(40));
+        let node = venue.node(sender.index());
+        let lead_us = |to| (node.one_way(to).unwrap_or_default() + node.margin(to)).as_micros() as i64;
+        lead_us(NodeId(0)) - us - lead_us(NodeId(near.0 as u16))
+    });
+    assert!(after_us - before_us < 500, "open bug 112.3: {} us late", after_us - before_us);
+}
+
 #[test]
 #[should_panic(expected = "open bug 31.9")]
 fn nor_does_it_by_a_queue_from_before_the_senders_start() {

@@ -275,6 +275,17 @@ fn nobody_is_credited_too_much_on_the_internet() {
 }
 
 #[test]
+#[ignore = "any change to the probes changes which seeds show it"]
+#[should_panic(expected = "open bug 163.3")]
+fn an_open_venue_of_a_hundred_starts_within_five_minutes_on_any_seed() {
+    for seed in [10, 1, 3, 4, 5, 6, 7, 8, 9, 11] {
+        let mut venue = Venue::bare(harness::network(Profile::INTERNET, 100, seed), 100);
+        let took = venue.run_until(seconds(300), |venue| venue.all_fair());
+        assert!(took.is_some(), "open bug 163.3: seed {seed}");
+    }
+}
+
+#[test]
 fn the_last_few_that_a_venue_leaves_out_earn_nothing_and_are_told() {
     let network = with_a_site(40, 2_500_000).0;
     let all = harness::roster(&network, 0..40);

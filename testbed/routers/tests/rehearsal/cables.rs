@@ -127,3 +127,17 @@ fn a_silent_spine_on_the_route_to_a_gateway_costs_its_members_nothing() {
     assert!(errors.iter().all(|it| it.starts_with("late") && it.contains("Silent")), "{errors:#?}");
     assert!(errors.is_empty(), "limit 83.23: {errors:#?}");
 }
+
+#[test]
+#[should_panic(expected = "open bug 155.1")]
+fn a_senders_slow_anchor_is_no_queue() {
+    let gains = gains(7013);
+    assert!(gains.is_empty(), "open bug 155.1: {gains:#?}");
+}
+
+#[test]
+#[should_panic(expected = "open bug 163.1")]
+fn a_listed_member_on_a_border_routers_own_lan_is_on_time() {
+    let errors = errors(16302, 8);
+    assert!(errors.iter().all(|it| !it.starts_with("late")), "open bug 163.1: {errors:#?}");
+}

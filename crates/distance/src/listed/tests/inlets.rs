@@ -28,7 +28,7 @@ fn clears_within(seconds: u64, mut bench: Bench) -> bool {
 
 #[test]
 fn a_site_is_seen_within_seconds_though_its_anchor_lets_nothing_through() {
-    for seed in 0..8 {
+    for seed in 0..16 {
         let mut bench = bench(seed);
         bench.muted = &[6, 7, 8];
         assert!(clears_within(14, bench), "seed {seed}");
@@ -37,18 +37,19 @@ fn a_site_is_seen_within_seconds_though_its_anchor_lets_nothing_through() {
 
 #[test]
 fn a_flood_at_its_own_router_only_delays_that() {
-    let is_seen = |&seed: &u8| {
+    let is_seen = |seed, seconds| {
         let mut bench = bench(seed);
         (bench.flooded, bench.leak, bench.muted) = (&[108], 0.01, &[6, 7, 8]);
-        clears_within(35, bench)
+        clears_within(seconds, bench)
     };
-    let seen = (0..16).filter(is_seen).count();
-    assert!(seen >= 8, "{seen} of 16");
+    let slow = Vec::from_iter((0..16).filter(|&seed| !is_seen(seed, 35)));
+    assert!(slow.len() <= 8, "{slow:?}");
+    assert_eq!(Vec::from_iter(slow.into_iter().filter(|&seed| !is_seen(seed, 300))), [0_u8; 0]);
 }
 
 #[test]
 fn a_host_that_has_moved_cannot_forge_its_inlet() {
-    assert!((0..8).all(|seed| !clears_within(40, moved(seed))));
+    assert!((0..16).all(|seed| !clears_within(60, moved(seed))));
 }
 
 /// The host sees a knock if the gateway's flow takes the longer branch, and the knock's the shorter. With one flow, that
