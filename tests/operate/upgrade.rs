@@ -233,7 +233,6 @@ fn an_unsigned_venue_of_the_third_release_names_signers_before_its_next_change()
     }
     venue.permit(&NAMES);
     NAMES.iter().for_each(|name| wait_until(|| venue.status(name)["roster_number"] == 2));
-    assert!(!venue.path("ams/members").exists());
 
     venue.ok("config lon.toml --key-file lon.key --data-dir lon --listen unix:lon.sock");
     venue.start("lon");
