@@ -190,10 +190,8 @@ class Turns:
             if id != RENEWAL:
                 link.turns[id] = next_turn
             else:
-                link.turns[id], link.renewals = (
-                    min(link.turns.get(id, next_turn), next_turn),
-                    link.renewals + 1,
-                )
+                link.turns[id] = min(link.turns.get(id, next_turn), next_turn)
+                link.renewals += 1
             if expires_ns is None:
                 frames.append(framer(id, data, deadline_ns, link.follows, next_turn))
             else:
