@@ -42,4 +42,6 @@ Neither saved a writer, and the first stalled the tape, though not for good as w
 
 ## State
 
-It is fixed for the writers that are open or waiting, under an honest leader of this release. The rest cannot be fixed on wire 4. A false leader can make just the block that a leader of 0.4.0 does, and a rolling upgrade needs that block to pass.
+It is fixed for the writers that are open or waiting. Once wire 5 is in force, no clerk of 0.4.0 runs, so a clerk votes only for the longer leases, and a false leader can no longer choose the other block. `once_wire_5_is_in_force_no_leader_can_leave_a_lease_too_short_for_the_auctions` failed before. Clerks of 0.5.0 still vote for either, so that holds once over a third of the clerks have upgraded. No false leader was run on real daemons.
+
+Two parts stay. On wire 4 a rolling upgrade needs the old block to pass. And an opening that is on its way at the change keeps its short lease. To lengthen that one, every later block would have to fit the leases, which changes what honest clerks of 0.5.0 compute, and so needs a new wire.
