@@ -45,7 +45,7 @@ All of this is of real replicas in virtual time, where links have no limit but t
 | They fork two in each block | 119, and 969 were still behind 4 s after the last | 15 | 10 MB | 0.56 MB |
 | They fork at once, with full batches, 4.8 MB in all | All 81, and 969 were still behind | 38 | | 7.2 MB |
 
-A block takes 50 ms. `a_thousand_members_of_whom_150_fork` makes these, and ran before late answers were kept, which its links never have.
+A block takes 50 ms. `a_thousand_members_of_whom_150_fork` makes these, and ran before late answers were kept, which its links never have. A run with two full batches in each block ended without a result, so that is tested only among 62 members.
 
 ## What went wrong on the way
 

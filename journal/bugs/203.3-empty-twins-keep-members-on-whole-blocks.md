@@ -16,4 +16,6 @@ A tester, a model, found it at 9908af50, on unchanged daemons beside one altered
 
 On an overloaded machine the same script gave 1.1 s against 0.78. Its traces showed two faults of the patches, which are mended: an answer that came over 50 ms late was thrown away, and a block with only the false member's batch halted the comparison.
 
+With both mended it went from 0.65 to 0.75 s. Among clerks of release 0.5.0 it was 2.2 s, and at a member of that release among new clerks 2.9 s, with every order confirmed. Each is one run.
+
 **Tests.** `a_series_of_forks_costs_two_round_trips_and_no_more` and `answers_that_come_late_still_count`, in the replicas' tests.

@@ -43,7 +43,9 @@ We did not take the remedy that this entry used to name, which was to let the no
 
 **Cost.** A node that waits does not say `caught_up`. A replay that waits shows no other publisher's orders, once for each publisher that has stopped.
 
-**Tests.** `a_publisher_that_is_down_is_waited_for_by_a_node_that_has_just_started`, `and_by_a_new_disk_at_which_a_subscriber_has_resumed` and `a_resumed_replay_waits_for_a_silent_publisher_for_ninety_seconds_in_all`.
+The case `replay_of_a_publisher_that_never_returns` asked for the gap within 20 s of the publisher's stop, which is this bug. It now asks for it between 88 and 108 s, and within 20 s at the next replay.
+
+**Tests.** `a_publisher_that_is_down_is_waited_for_by_a_node_that_has_just_started`, `and_by_a_new_disk_at_which_a_subscriber_has_resumed` and `a_resumed_replay_waits_for_a_silent_publisher_for_ninety_seconds_in_all`. On daemons, `new_disk_gives_up_a_stopped_publisher` in `tests/cases/replays.py` got the gap without the fix, and the order with it.
 
 ## State
 

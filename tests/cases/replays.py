@@ -92,9 +92,11 @@ def case_replay_while_half_the_venue_returns_one_by_one():
 def case_replay_of_a_publisher_that_never_returns():
     held = open_wrapped(5, holder=1, clerks=(2, 3, 4, 5))
     kill(1)
-    for _ in range(2):
+    # It has 90 s to return, once.
+    for least in 88, 0:
         began = time.time()
-        assert shown(resume_at(5, held[0]), 20) == ["gap", held[-1]]
+        assert shown(resume_at(5, held[0]), least + 20) == ["gap", held[-1]]
+        assert time.time() - began >= least
         say(f"the gap took {time.time() - began:.1f} s")
     assert confirm(2)
 
@@ -158,4 +160,4 @@ def case_new_disk_gives_up_a_stopped_publisher():
     stop(4), start(5), time.sleep(1)
     with evencast.Subscriber("unix:5.sock", start=saved) as subscriber:
         time.sleep(30), start(4)
-        assert next(subscriber.orders()).data == b"missed"
+        assert next(subscriber.orders(ignore_losses=True)).data == b"missed"

@@ -93,6 +93,17 @@ fn a_series_of_forks_costs_two_round_trips_and_no_more() {
     venue.assert_all_agree();
 }
 
+/// Together the members need three times what the clerks may send.
+#[test]
+fn a_series_of_large_forks_keeps_no_member_a_second_behind() {
+    let (mut venue, all) = with_forkers(2, CLERKS as u16, 60);
+    set_delay(&mut venue, 40);
+    (venue.fork_orders, venue.fork_bytes) = ([8; 2], LARGE);
+    let behind = fork_in_waves(&mut venue, all.chunks(2), 20);
+    assert!(behind < 20, "{behind}");
+    venue.assert_all_agree();
+}
+
 /// One clerk would need 4 s to give them to everyone.
 #[test]
 fn members_pass_large_forked_batches_on_to_each_other() {
