@@ -63,7 +63,7 @@ This is [208.1](bugs/208.1-false-clerks-give-no-batches.md). Four false clerks o
 | That, and the third try goes to all who named the batch | 2.5 s | 1.0 s |
 | All, with the holders of an ancestor that few have named, on three seeds | 1.5 to 1.9 s | 1.0 s |
 
-I expected the debts to end the spikes, and by themselves they did nothing. A trace showed the last cause, which is in the last row. With ten false clerks of 31 the tape is 3.5 s behind while the others find them out, and 1.2 to 1.5 s after that.
+The last row's lags rose to 2.4 s once a false proposal could no longer frame an honest holder. I expected the debts to end the spikes, and by themselves they did nothing. A trace showed the last cause, which is in the last row. With ten false clerks of 31 the tape is 3.5 s behind while the others find them out, and 1.2 to 1.5 s after that.
 
 ## More than a link carries
 

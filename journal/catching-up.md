@@ -68,6 +68,24 @@ None comes near the goal, and each adds a rule. Three more gained nothing.
 - **No second wait for a clerk that has missed one.** The mean lag beside such a clerk was 559 ms, against 577.
 - **Naming no newest row of a chain that is being repaired** was the third try at the late rows, and is in no commit. The lag was 4.3 s, against 3.6.
 
+## Fewer bytes after a partition
+
+This is [208.2](bugs/208.2-late-chains-fill-the-proposals.md). **It halves a leader's bytes, and does not meet the goal.** No quiet cores were to be had, so these runs have no charge, and narrow links in its place. They repeat exactly, and say nothing of clerks with a third of a core. Each is `sim tape --scenario cut-off --flow capped --seconds 19`, which ends 7 s after the heal, and gives the worst lag and a leader's busiest second.
+
+| Clerks, orders a second, Mbit/s, seed | Before | With runs | And named in every fourth slot |
+|---|---|---|---|
+| 7, 4,000, 20, 2081 | 1.0 s, 2.6 MB | 1.2 s, 2.9 MB | 1.1 s, 1.9 MB |
+| 13, 20,000, 200, 2081 | 5.0 s, 59 MB | 2.2 s, 18 MB | 1.7 s, 10 MB |
+| 19, 10,000, 300, 2081 | | 3.1 s, 32 MB | 2.1 s, 16 MB |
+| 31, 20,000, 500, 2081 | 5.4 s, 105 MB | 4.2 s, 61 MB | 2.0 s, 31 MB |
+| 31, 20,000, 500, 2082 | 5.4 s | | 5.1 s, 38 MB |
+
+The tape was prompt again after 2.3, 5.9 and 5.0 s in the first three rows, and not within 7 s in the last two. I did not trace the last row, in which the leader's link is no longer full.
+
+I had taken the short form for a new wire. It needs none, since a print was already two bytes that the reader looks for, and only where it looks is new. With runs alone, a block among 19 clerks still had up to 585 whole rows that were on the tape already, and up to 563 that too few had named. Every report repeats its late rows, so naming them less often is what cut those.
+
+[Sharing the fetches among the holders](badly-served-batches.md#more-than-a-link-carries) came just before, with the faster links between clerks. After a lost quorum, among 31 clerks with 500 Mbit/s and no charge, it had the tape prompt after 3.7 s, against 4.5 s.
+
 ## The run of 1,000 real daemons
 
 Its tape was 2 to 3.7 s behind four times. I read the clerks' lines, and could not bring that about in a simulation, so nothing here is shown to mend it. In the first of those, the leader's pipeline was full, and most voters waited for its answers to their doubts. Each view took 0.5 to 1 s. In each of the four, some voters refused a proposal, most likely for its age, and in the first the change of leader cost about a second more. A line does not say why a clerk doubted, which is what the next run should log.

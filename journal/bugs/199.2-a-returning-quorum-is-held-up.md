@@ -11,7 +11,9 @@ A model found both in traces and profiles of `sim tape --scenario quorum-returns
 
 **Fix.** While the tape is over 2.5 s behind, a clerk wishes for a new epoch only for one that has waited that long. A reference to the node's log was made to batches of up to 5 s, and kept for 5 s. In a backlog it is now made up to 8 s and kept for 2 s, so the log is relied on for no older batch than before.
 
-My first fix went by when the tape had last moved. It failed, because the proposals that were in flight at the outage become final at the return. The second also held back the epoch with which a new tape begins, which moved every test's timing. In that build, which had two other trials too, `barring_members_during_a_backlog_does_not_stop_clerks_that_lack_other_batches`, `false_clerks_delay_the_tape_but_move_no_order` and `an_engine_that_keeps_failing_erases_no_vote` failed. They passed once a tape with no block was exempt. I did not trace them, so their limits may hold only on their own seeds.
+My first fix went by when the tape had last moved. It failed, because the proposals that were in flight at the outage become final at the return. The second also held back the epoch with which a new tape begins, which moved every test's timing. In that build, which had two other trials too, `barring_members_during_a_backlog_does_not_stop_clerks_that_lack_other_batches`, `false_clerks_delay_the_tape_but_move_no_order` and `an_engine_that_keeps_failing_erases_no_vote` failed. They passed once a tape with no block was exempt. I did not trace them.
+
+A model later ran the three on six other seeds, and the first on six more. The first failed once, with a lag of just 1 s, which was not traced. After a later change to whom a clerk blames for a missing batch, it passed on that seed and eight others, with lags of at most 450 ms at the end.
 
 **What it costs.** A clerk that needs a new epoch waits 2.5 s longer for it while the tape is behind.
 

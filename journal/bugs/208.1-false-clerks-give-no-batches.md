@@ -13,6 +13,8 @@ A tester, a model, had it as a lead at 8faa7a69, and a simulation has since show
 
 **Fix.** Each failure adds a minute to a clerk's debt, which time and good answers pay off (crates/clerk/src/clerk/repute.rs), and every kind of fetch goes by that. The third try for a small batch goes to all who have named it. [badly-served-batches](../badly-served-batches.md#clerks-that-give-nothing) has what each part gains.
 
+A short proposal's reports cannot be checked until its rows are known, so a false leader could put made-up rows in an honest clerk's report. A failure to give those therefore counts only against the message's own writer. The false clerks are found out later for that, and the first lag is 2.4 s where it was 1.6 to 1.8 s.
+
 **What is left.** A false clerk still costs a wait for its answer about once a minute, and a batch with one far holder costs the leader and the voters a round trip each.
 
 **Test.** `false_clerks_that_name_batches_and_give_none_are_soon_asked_last`, in testbed/clerks.

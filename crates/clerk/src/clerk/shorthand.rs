@@ -5,6 +5,7 @@
 //! publisher's rows may take two more bytes.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use bytes::Bytes;
 use evencast_batch::Suite;
@@ -103,6 +104,8 @@ fn key_of(name: RowName) -> AskKey {
 struct Ask {
     holder: NodeId,
     batches: usize,
+    /// The holder has named the batches itself. A false proposal could put any in an honest clerk's report.
+    is_writer: bool,
     since: Instant,
     until: Instant,
 }
@@ -343,7 +346,9 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
 
     pub(super) fn read_shorts(&mut self, now: Now) {
         for (_, ask) in self.shorthand.asks.extract_if(.., |_, it| now.mono >= it.until) {
-            self.shelf.repute.note_failure(ask.holder, ask.since..now.mono);
+            if ask.is_writer {
+                self.shelf.repute.note_failure(ask.holder, ask.since..now.mono);
+            }
         }
         let mut waiting = std::mem::take(&mut self.shorthand.waiting);
         waiting.retain_mut(|it| !self.is_passed(&it.guess.short) && self.read_short(it, now));
@@ -370,16 +375,17 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
             }
             let looks =
                 guess.lacking().map(|it| price::LOOKS[usize::from(matches!(it, RowName::Printed { .. }))]);
-            self.gate.charge_errand(from, errand, looks.sum(), now.mono);
+            let in_runs = price::LOOKS[1] * guess.lacking_runs().len() as u32;
+            self.gate.charge_errand(from, errand, looks.sum::<Duration>() + in_runs, now.mono);
         }
-        let lacked = guess.lacking().len();
+        let lacked = guess.lacking().len() + guess.lacking_runs().len();
         if let (None, Some(slot), Some(earlier)) =
             (guess.short.ballot(), guess.short.slot(), self.reports.tray.of(from))
         {
             guess.recall(earlier.late_before(slot));
         }
         guess.fill(&self.shorthand.index);
-        let lacking = guess.lacking().len();
+        let lacking = guess.lacking().len() + guess.lacking_runs().len();
         let is_doubted = matches!(stage, Stage::Doubted(_));
         if lacking == 0 && (lacked > 0 || !is_doubted) && self.take_whole(from, guess, stage, now) {
             return false;
@@ -453,7 +459,7 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
         let nearest = nearest.into_iter().filter_map(|id| seats.iter().position(|it| it.id == id));
         let namers = guess.first_namers(&Vec::from_iter(nearest));
         let (mut by_holder, mut new, mut last) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new(), now);
-        for (name, namer) in guess.lacking().zip(namers) {
+        for (name, namer) in guess.lacking().zip(&namers) {
             let holder = namer.map_or(writer, |seat| seats[seat].id);
             // A false clerk whose report comes first must not keep an honest one from being asked.
             let is_as_good = |it: &&Ask| debt(it.holder) <= 2 * debt(holder);
@@ -462,8 +468,13 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
                     || {
                         let until =
                             now + self.links.answer_time(holder) + self.shelf.requests.backlog_at(holder);
-                        let ask =
-                            new.entry(key_of(name)).or_insert(Ask { holder, batches: 0, since: now, until });
+                        let ask = new.entry(key_of(name)).or_insert(Ask {
+                            holder,
+                            batches: 0,
+                            is_writer: holder == writer,
+                            since: now,
+                            until,
+                        });
                         ask.batches += 1;
                         by_holder.entry(ask.holder).or_default().push(name);
                         ask.until
@@ -472,6 +483,9 @@ impl<S: Suite, D: Disk> Clerk<S, D> {
             last = last.max(ask);
         }
         self.shorthand.asks.extend(new);
+        let holders =
+            namers[guess.lacking().len()..].iter().map(|it| it.map_or(writer, |seat| seats[seat].id));
+        last = last.max(self.fetch_runs(Vec::from_iter(guess.lacking_runs().zip(holders)), now));
         for (holder, names) in by_holder {
             let bytes = names.iter().map(|&it| self.shelf.requests.batch_bytes(key_of(it).0)).sum();
             self.shelf.requests.note_sent(holder, bytes, now + self.links.answer_time(holder));

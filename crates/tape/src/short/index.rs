@@ -143,6 +143,30 @@ impl RowIndex {
         self.finder().find(name)
     }
 
+    /// The batches that it has before this one, the last first. None if it lacks this one.
+    pub(super) fn before(&self, &Row { publisher, end, hash }: &Row) -> impl Iterator<Item = Entry> {
+        let earlier = self.chains.get(publisher.index()).and_then(|seen| {
+            Some(seen.range(..seen.binary_search_by_key(&(end, hash), |it| (it.end, it.hash)).ok()?))
+        });
+        earlier.into_iter().flatten().rev().map(move |it| Entry {
+            publisher,
+            end: it.end,
+            hash: it.hash,
+            time: it.instant,
+        })
+    }
+
+    /// Whether it has lately seen two of the publisher's batches with one end.
+    pub(super) fn has_forked(&self, publisher: NodeId) -> bool {
+        self.forked.get(&publisher).is_some_and(|&it| it + STUCK >= self.taped)
+    }
+
+    /// Whether it has too many batches after this one for a print.
+    pub(super) fn is_buried(&self, row: &Row) -> bool {
+        let seen = self.chains.get(row.publisher.index());
+        seen.and_then(|it| it.iter().rev().nth(WRITTEN_DEPTH)).is_some_and(|it| it.end >= row.end)
+    }
+
     pub(super) fn finder(&self) -> Finder<'_> {
         Finder { index: self, last: None }
     }
@@ -188,10 +212,9 @@ impl Finder<'_> {
     /// As [`Self::find`], if a reader is likely to find `row` by that name too.
     #[inline]
     pub fn confirm(&mut self, name: RowName, row: &Row) -> Option<Entry> {
-        let RowIndex { misread, forked, taped, .. } = self.index;
+        let RowIndex { misread, taped, .. } = self.index;
         let is_misread = || misread.get(&row.publisher).is_some_and(|it| it.end > *taped);
-        let has_forked = forked.get(&row.publisher).is_some_and(|&it| it + STUCK >= *taped);
-        if has_forked || matches!(name, RowName::Nth { .. }) && is_misread() {
+        if self.index.has_forked(row.publisher) || matches!(name, RowName::Nth { .. }) && is_misread() {
             return None;
         }
         self.find_within(name, WRITTEN_DEPTH).filter(|it| it.row() == *row)

@@ -45,18 +45,46 @@ pub(super) struct Writer<'a> {
 }
 
 impl Writer<'_> {
-    /// The row at a place that is not `is_common` goes whole.
-    pub fn list(&mut self, rows: &[Row], slot: Slot, is_common: impl Fn(usize) -> bool) -> Listing {
+    /// The rows from `first` on that go as a [run](super::runs), but for its last.
+    fn run_from(&self, rows: &[Row], first: usize, is_entry: impl Fn(usize) -> bool) -> Vec<Entry> {
+        let publisher = rows[first].publisher;
+        let length =
+            (first..rows.len()).take_while(|&at| rows[at].publisher == publisher && is_entry(at)).count();
+        let Some((last, earlier)) = rows[first..first + length].split_last() else { return Vec::new() };
+        let mut run = Vec::from_iter(self.index.before(last).take(earlier.len()));
+        run.reverse();
+        let is_found = run.iter().map(Entry::row).eq(earlier.iter().copied());
+        if is_found && !self.index.has_forked(publisher) { run } else { Vec::new() }
+    }
+
+    /// The row at a place that is not `is_common` goes whole. Only a block has entries.
+    pub fn list(
+        &mut self,
+        rows: &[Row],
+        slot: Slot,
+        is_common: impl Fn(usize) -> bool,
+        is_entry: impl Fn(usize) -> bool,
+    ) -> Listing {
+        // Where the present run's last row is, and its other rows that are yet to come.
+        let (mut run_end, mut run) = (None, Vec::new().into_iter());
         let (mut counter, mut printed, mut whole) = (Counter::new(slot), Vec::new(), Vec::new());
         let mut finder = self.index.finder();
         self.meaning.0.reserve(rows.len());
         for (at, row @ &Row { publisher, end, hash }) in rows.iter().enumerate() {
-            let mut found = |name| finder.confirm(name, row).filter(|_| is_common(at));
-            let print = print_of(&hash, self.salt);
-            let entry = if let Some(entry) = found(counter.name(publisher)) {
+            let is_in_run = run_end.is_some_and(|it| at <= it);
+            let mut found = |name| finder.confirm(name, row).filter(|_| is_common(at) && !is_in_run);
+            let (print, by_place) = (print_of(&hash, self.salt), found(counter.name(publisher)));
+            let begins_entries = || at == 0 || rows[at - 1].publisher != publisher || !is_entry(at - 1);
+            if by_place.is_none() && is_entry(at) && begins_entries() && self.index.is_buried(row) {
+                run = self.run_from(rows, at, &is_entry).into_iter();
+                run_end = Some(at + run.len());
+            }
+            let entry = if let Some(entry) = by_place {
                 counter.next.1 += 1;
                 entry
-            } else if let Some(entry) = found(RowName::Printed { publisher, salt: self.salt, print }) {
+            } else if let Some(entry) =
+                run.next().or_else(|| found(RowName::Printed { publisher, salt: self.salt, print }))
+            {
                 printed.push((at, print));
                 entry
             } else {

@@ -8,6 +8,7 @@ mod gaps;
 mod index;
 mod listing;
 mod round;
+mod runs;
 
 use evencast_types::WallTime;
 use serde::{Deserialize, Serialize};
@@ -18,6 +19,7 @@ use index::{Print, print_of};
 pub use index::{RowIndex, RowName};
 use listing::{Listing, Writer};
 use round::ShortRound;
+use runs::Run;
 
 /// A message with more rows goes whole, so that a few bytes cannot cause much work.
 pub const MOST_SHORT_ROWS: usize = 1 << 16;
@@ -67,7 +69,8 @@ impl Short {
         let is_old = |row: &Row| named_before.binary_search(row).is_ok();
         let are_few = late.iter().filter(|it| !is_old(it)).count() <= FEW_LATE_ROWS;
         let is_common = |at: usize| !are_few || is_old(&late[at]);
-        let listings = [writer.list(on_time, slot, |_| true), writer.list(late, slot, is_common)];
+        let listings =
+            [writer.list(on_time, slot, |_| true, |_| false), writer.list(late, slot, is_common, |_| false)];
         let sighting = Sighting { since, slot, ..Sighting::default() };
         let rest = Report { sighting, stance: report.stance.clone(), signature: report.signature };
         (Self { salt, form: Form::Report(rest, listings.into()) }, writer.meaning)
@@ -142,6 +145,7 @@ pub struct Guess {
     /// Where each listing's rows end.
     ends: Vec<usize>,
     lacking: Vec<(usize, RowName)>,
+    runs: Vec<Run>,
 }
 
 impl Guess {
@@ -153,7 +157,21 @@ impl Guess {
             listing.read((slot, short.salt), most_rows, &mut rows, &mut lacking)?;
             ends.push(rows.len());
         }
-        Some(Self { short, rows, ends, lacking })
+        let mut runs = Vec::new();
+        if let Form::Proposal(_, rounds) = &short.form
+            && lacking.iter().any(|it| matches!(it.1, RowName::Printed { .. }))
+        {
+            // Which listing has each row as an entry, counted from 1.
+            let mut entered = vec![0u8; rows.len()];
+            for (nth, (round, (&from, &to))) in
+                (1..).zip(rounds.iter().zip([0].iter().chain(&ends).zip(&ends)))
+            {
+                round.entries(to - from)?.into_iter().for_each(|at| entered[from + at] = nth);
+            }
+            runs =
+                Run::take_all(&mut lacking, &rows, |at| entered[at] != 0 && entered[at] == entered[at + 1]);
+        }
+        Some(Self { short, rows, ends, lacking, runs })
     }
 
     pub fn rows(&self) -> usize {
@@ -174,6 +192,10 @@ impl Guess {
     pub fn fill(&mut self, index: &RowIndex) {
         let mut finder = index.finder();
         self.lacking.retain(|&(at, name)| finder.find(name).map(|entry| self.rows[at] = entry).is_none());
+        self.runs.retain_mut(|run| {
+            run.fill(&mut self.rows, index, self.short.salt);
+            !run.prints.is_empty()
+        });
     }
 
     /// Looks for a report's late rows among those that its writer has `named_before`, which are in rising order.
@@ -198,7 +220,12 @@ impl Guess {
         self.lacking.iter().map(|it| it.1)
     }
 
-    /// For each row that it lacks, the first of `seats` whose report within the proposal names it.
+    /// The rows whose ancestors it lacks, and has no names for.
+    pub fn lacking_runs(&self) -> impl ExactSizeIterator<Item = Row> {
+        self.runs.iter().map(|it| self.rows[it.end()].row())
+    }
+
+    /// For each row that it lacks, and then each run, the first of `seats` whose report within the proposal names it.
     pub fn first_namers(&self, seats: &[usize]) -> Vec<Option<usize>> {
         let mut all = Vec::new();
         if let Form::Proposal(_, rounds) = &self.short.form {
@@ -206,12 +233,16 @@ impl Guess {
                 all.extend(round.first_namers(rows.len(), seats).unwrap_or_else(|| vec![None; rows.len()]));
             }
         }
-        self.lacking.iter().map(|it| *all.get(it.0)?).collect()
+        let places = self.lacking.iter().map(|it| it.0).chain(self.runs.iter().map(Run::end));
+        places.map(|at| *all.get(at)?).collect()
     }
 
     pub fn doubt(&self, salt: u64) -> Doubt {
         let prints = self.rows.iter().map(|it| print_of(&it.hash, salt)).collect();
-        Doubt { salt, prints, lacking: self.lacking.iter().map(|it| it.0).collect() }
+        let in_runs = self.runs.iter().flat_map(|it| it.first..it.end());
+        let mut lacking = Vec::from_iter(self.lacking.iter().map(|it| it.0).chain(in_runs));
+        lacking.sort_unstable();
+        Doubt { salt, prints, lacking }
     }
 
     /// Takes the writer's [answer](Meaning::answer).
@@ -222,6 +253,7 @@ impl Guess {
             }
         }
         self.lacking.clear();
+        self.runs.clear();
     }
 
     fn listed(&self) -> impl Iterator<Item = &[Entry]> {
@@ -230,7 +262,7 @@ impl Guess {
 
     /// None if a row is lacking, or a proposal is not what its ballot says. A report's signature is still to be checked.
     pub fn whole(&self) -> Option<Whole> {
-        if !self.lacking.is_empty() {
+        if !(self.lacking.is_empty() && self.runs.is_empty()) {
             return None;
         }
         match &self.short.form {

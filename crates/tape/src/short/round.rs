@@ -75,8 +75,12 @@ impl ShortRound {
         let rows = Vec::from_iter(same.iter().map(|it| it[0].0));
 
         let (slot, first) = (bundle.slot(), writer.meaning.0.len());
-        let listing =
-            writer.list(&rows, slot, |at| time(at).is_some() || rows[at].end <= cut.end(rows[at].publisher));
+        let listing = writer.list(
+            &rows,
+            slot,
+            |at| time(at).is_some() || rows[at].end <= cut.end(rows[at].publisher),
+            |at| time(at).is_some(),
+        );
         let subset =
             |is_in: &dyn Fn(usize) -> bool| Subset::of((0..rows.len()).filter(|&at| is_in(at)), rows.len());
         let is_odd =
@@ -109,6 +113,11 @@ impl ShortRound {
         }
     }
 
+    /// The places of the block's entries among the `length` rows of its listing.
+    pub fn entries(&self, length: usize) -> Option<Vec<usize>> {
+        self.taped.places(length)
+    }
+
     /// `rows` are those of its listing, with their instants.
     pub fn whole(&self, rows: &[Entry]) -> Option<Round> {
         let mut rows = rows.to_vec();
@@ -118,7 +127,7 @@ impl ShortRound {
         for &(at, time) in &self.retimed {
             rows.get_mut(at)?.time = time;
         }
-        let entries = self.taped.places(rows.len())?.into_iter().map(|at| rows[at]).collect();
+        let entries = self.entries(rows.len())?.into_iter().map(|at| rows[at]).collect();
         let mut block = Block { entries, writers: Default::default(), ..self.block.clone() };
         block.sort();
         block.writers = self.block.writers.clone();

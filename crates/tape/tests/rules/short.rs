@@ -75,6 +75,31 @@ fn a_reader_that_lacks_batches_or_has_other_versions_is_sent_only_those_publishe
     }
 }
 
+/// 208.2.
+#[test]
+fn a_late_stretch_of_a_chain_takes_under_four_bytes_a_batch_and_is_fetched_by_its_last() {
+    let chain = Vec::from_iter(
+        std::iter::successors(Some(first(3, -5000)), |it| Some(after(it, 3, "buy"))).take(1000),
+    );
+    let (tape, mut index) = (Tape::new(4), index_of(&chain));
+    let proposal = tape.propose(tape.unanimous(&[], &[&chain[799]]), &Held::of(&chain)).unwrap();
+    assert_eq!(proposal.blocks().map(|it| it.entries.len()).sum::<usize>(), 800);
+    let (short, meaning) = Short::of_proposal(&proposal, tape.ledger.cut(), &index, 1).unwrap();
+    assert!(encode(&short).len() < 4 * 800, "{} bytes", encode(&short).len());
+    let whole = Some(Whole::Proposal(proposal));
+    assert_eq!(guess(&short, &index).whole(), whole);
+    for (held, wanted) in [(0..700, 799), (300..1000, 300)] {
+        let [mut fetching, mut doubting] = [(); 2].map(|()| guess(&short, &index_of(&chain[held.clone()])));
+        assert_eq!(
+            (fetching.lacking().len(), Vec::from_iter(fetching.lacking_runs())),
+            (0, vec![row(&chain[wanted])])
+        );
+        fetching.fill(&index);
+        doubting.correct(&meaning.answer(&doubting.doubt(2), &mut index));
+        assert_eq!([fetching.whole(), doubting.whole()], [whole.clone(), whole.clone()]);
+    }
+}
+
 #[test]
 fn a_publisher_that_has_been_misread_once_is_not_misread_again() {
     let (real, fork) = (first(3, 5), sign(3, Place::default(), 99, 1, "sell"));
