@@ -19,6 +19,8 @@ const MOST_CERTIFICATE_BYTES: usize = 24 << 10;
 /// In memory. Former clerks can certify anything, and anybody can put a true certificate on a false checkpoint.
 const MOST_BLOCKS_WEIGHT: usize = 128 << 20;
 const MOST_LEDGER_WEIGHT: usize = 48 << 20;
+/// A checkpoint may be of a later roster, but not of one that has admitted so many more. Each firm is a member.
+const MOST_NEW_MEMBERS: usize = 10_000;
 /// A brief cannot be checked until it has been expanded. For a longer one, the blocks themselves are asked for.
 const MOST_BRIEF_WEIGHT: usize = 8 << 20;
 
@@ -242,6 +244,7 @@ impl Ledger {
         let weight = heads.weight + inherited.weight + closed.weight + seams.weight + writers.weight;
         let has_certificate: bool = take(&mut rest)?;
         require(has_certificate && weight <= MOST_LEDGER_WEIGHT)?;
+        require(writers.count <= roster.ids().len() + roster.retired_ids().len() + MOST_NEW_MEMBERS)?;
         require(*Signed::take::<S>(&mut rest, roster, 0)?.tip() == tip)?;
         Self::decode(bytes).ok_or(Rejection::Uncertified)
     }

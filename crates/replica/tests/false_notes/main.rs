@@ -53,6 +53,13 @@ fn a_long_entry_ends_where_its_certificate_or_its_batches_fail() {
     }
 }
 
+/// 207.4.
+#[test]
+fn a_checkpoint_with_more_firms_than_there_can_be_members_is_not_decoded() {
+    let (sent, heap) = Victim::new(&Truth::default()).suffer(plain(Lie::Writers, 32_640, true));
+    assert!(sent > 300_000 && heap < 2 << 20, "{sent} bytes took {heap}");
+}
+
 #[test]
 fn random_lies_cost_little() {
     let truth = Truth::default();
