@@ -230,7 +230,7 @@ def test_readers_are_told_truly_what_a_node_has_retired():
                 clients, lambda it, nodes=nodes: it.tape(list(map(venue.tcp, nodes)), 0).complaint()
             )
             assert all(
-                int(re.search(r"begins at block (\d+)", it)[1]) <= first_at(1) for it in told.values()
+                int(re.findall(r"begins at block (\d+)", it)[-1]) <= first_at(1) for it in told.values()
             ), told
         firsts = at_once(
             clients, lambda it: it.tape([venue.tcp(0), venue.tcp(2)], since_ns=since_ns).next("block")
