@@ -12,6 +12,8 @@ import { giveWay, isABrowser, now, watchDial } from "./runtime.js";
 const MOST_UNREAD = 64 << 20;
 // So long may a reader of a backlog keep timers and sockets waiting.
 const LONGEST_TURN_MS = 4;
+// A longer time between two looks at a link is this program's own stall, and no silence of the node.
+const LONGEST_LOOK_MS = 250;
 // Chromium holds a page's new WebSockets back for up to so long, once many have failed.
 const HELD_BACK_MS = isABrowser ? 5000 : 0;
 const PASSING = ["slow_reader", "shutting_down", "full"];
@@ -44,10 +46,12 @@ export class Link {
   failure = null;
   /** The last message that was read, as the node wrote it, and when it came. */
   text = "";
-  cameAt = now();
+  cameAt = 0;
   #socket;
   #watch = watchDial();
   #silenceLimitMs;
+  #silentMs = 0;
+  #lookedAt = now();
   #isOpen = false;
   #isTaken = false;
   /** @type {Queue<{ text: string, at: number }>} */
@@ -71,7 +75,7 @@ export class Link {
       return;
     }
     this.#socket.onopen = () => {
-      [this.#isOpen, this.cameAt] = [true, now()];
+      [this.#isOpen, this.#silentMs] = [true, 0];
       this.send('{"type":"steady"}');
     };
     this.#socket.onerror = this.#socket.onclose = (/** @type {any} */ event) => {
@@ -84,6 +88,7 @@ export class Link {
         this.#unreadLength += data.length;
         if (this.#unreadLength > MOST_UNREAD) this.close(new Error("this program has fallen behind its node"));
       } else {
+        this.#silentMs = 0;
         try {
           this.#read(data, now());
         } catch (error) {
@@ -104,7 +109,9 @@ export class Link {
 
   /** Ends a link that has not been taken, if its node has been silent for too long. */
   closeIfSilent() {
-    if (now() > this.cameAt + this.#silenceLimitMs + (this.#isOpen ? 0 : HELD_BACK_MS)) this.close(this.#silence());
+    this.#silentMs += Math.min(now() - this.#lookedAt, LONGEST_LOOK_MS);
+    this.#lookedAt = now();
+    if (this.#silentMs > this.#silenceLimitMs + (this.#isOpen ? 0 : HELD_BACK_MS)) this.close(this.#silence());
   }
 
   /** @param {number} patience How many times the limit of silence it is to wait from now on. */

@@ -154,6 +154,16 @@ const cases = {
     }
   },
 
+  async a_stall_of_the_program_does_not_pass_for_the_silence_of_a_node_that_it_dials() {
+    const connecting = Subscriber.connect("ws://127.0.0.1:1", { WebSocket: Node });
+    await settled();
+    nowMs += 5000;
+    await new Promise((wake) => setTimeout(wake, 50));
+    await Node.last.greet();
+    await Node.last.say({ type: "bookmark", text: "{}" });
+    await connecting;
+  },
+
   async a_link_that_has_slowed_stays_late() {
     const connecting = Subscriber.connect("ws://127.0.0.1:1", options);
     await settled();
