@@ -93,7 +93,7 @@ The link's rate is [212.3](bugs/212.3-the-links-rate-is-assumed.md), and `--foun
 
 100.1, 112.3, 141.1, 155.1, 157.1 and 163.1 now have quick tests that are expected to fail. Two of them had been seen only on real routers, and I expected them to need a benchmark. The rehearsal shows each in under a second, with nearly the same figures.
 
-163.3 and 164.1 have ignored tests, since a change to the probes would tip them in CI. 2.16, 83.21, 132.1, 145.1, 160.1, 160.3 and 166.2 have commands, which were not run again. **157.2 and 165.2 have neither.**
+163.3 and 164.1 have ignored tests, since a change to the probes would tip them in CI. 2.16, 83.21, 132.1, 145.1, 160.1, 160.3 and 166.2 have commands, of which only that of 145.1 was run again. **157.2 and 165.2 have neither.**
 
 ## Code for old programs
 

@@ -34,3 +34,5 @@ The change has a cost that has not been measured: a route whose true branch firs
 **CI has no test of it**, since about one sender in seventy meets it, and any change to the probes changes which. The expected failure of [182.1](182.1-held-replies-make-a-start-early.md) plays the same venue on ten seeds. To look for it, read the early side of the opening in:
 
     evencast sim run --seed 13228 --profile noisy --nodes 80 --cipher stand-in --no-twin --vouch all --pin-subnets --watch-opening --rate 20 --seconds 2 --warm-up-least 70 --warm-up-limit 70 --attack hide-shortening:form=shorter-for-a-few
+
+One run of it after 0.5.0 gave at most 652 us.

@@ -47,11 +47,12 @@ fn commands_go_by_the_rosters_that_the_node_has_heard_of_or_fail() {
 
 #[test]
 fn validate_fails_where_the_node_would_not_start() {
-    let venue = Venue::new(&["a", "b", "c"]);
-    venue.shell(
-        r#"mkdir a && echo '["test",[1,2,3,4]]' > a/members && sed -i 's/unix:b/unix:gone\/b/' b.toml"#,
-    );
-    assert!(venue.fails("validate --config a.toml").contains("member 4 is gone"));
+    let mut venue = Venue::new(&["a", "b", "c"]);
+    venue.shell("cp venue.toml old.toml");
+    venue.add("d");
+    venue.shell("mkdir a && mv venue.toml a/rosters.toml && mv old.toml venue.toml");
+    venue.shell(r"sed -i 's/unix:b/unix:gone\/b/' b.toml");
+    assert!(venue.fails("validate --config a.toml").contains("cut short, out of date or edited"));
     venue.shell("mkdir -p c/log && touch c/log/00000000000000000000.log");
     assert!(venue.fails("validate --config c.toml").contains("identity file"));
     assert!(venue.fails("validate --config b.toml").contains("no directory for the socket"));
