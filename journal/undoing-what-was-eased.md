@@ -89,6 +89,10 @@ A model audited the history from 475c4788 to 8faa7a69 for promises, tests and th
 
 The link's rate is [212.3](bugs/212.3-the-links-rate-is-assumed.md), and `--found` is [212.4](bugs/212.4-found-stays-in-the-environment.md). `subscribe --output` already turned a cut line into an event at its next run, so only the manual was wrong. It does not shorten the file, since `tail -f` would then repeat all of it.
 
+## The series' own cheat
+
+The series could blame Turns for an order that its own step `equivocate` had replaced, and now excuses just those. A run of only that step then broke Accepted ten times. Each order had been accepted by a member that had already signed two versions, and was about to be barred. The promises are for honest publishers, so the checker now excuses those too.
+
 ## Open bugs with no test
 
 100.1, 112.3, 141.1, 155.1, 157.1 and 163.1 now have quick tests that are expected to fail. Two of them had been seen only on real routers, and I expected them to need a benchmark. The rehearsal shows each in under a second, with nearly the same figures.
