@@ -17,8 +17,13 @@ Each row is one run.
 | The script of 203.3 | The median confirmation was 1.39 s, with and without the attack |
 | The script of 203.4 | All 600 orders were confirmed, the slowest after 1.2 s |
 | A member asks all four clerks for whole entries without pause, with their links set to 20 Mbit/s | The longest confirmation took 0.14 s, and each clerk sent it 1.1 MB/s |
+| The same, while a member returns after 15 s away | It confirmed an order after 4.3 s, against 3.6 s with no attack, and 3.5 s at 9908af50 |
+| The same, while a member loses a fifth of one publisher's datagrams | Its latest order was 35 ms late, against 57 ms with no attack |
+| Random and extreme fields in all four notes about patches, for 20 s, beside the attack of 203.3 | No node stopped, and all 200 orders were confirmed |
 | 7,000 notes a second that cannot be decoded | No harm |
 | An empty batch with a made-up parent waits at one node, and a true opening with the same end follows | The true one is still dropped, since `Streams::accept` never lets an empty batch replace a rival. But the tape brought it within 90 ms, and only that member's own orders waited |
+
+With links of 75 ms, the script of 203.1 still shows what is open of that bug: 70 of 80 orders were refused, or unconfirmed a second after the attack. The tape was back about 5 s after the member fell silent.
 
 The letters' budgets, packed rosters, handovers, early openings and the clerks' fetching were otherwise only read.
 
