@@ -1,11 +1,11 @@
-# 215.1: The first `prune` after an upgrade can delete the new snapshot (open, no test in CI)
+# 215.1: `prune` can delete the first snapshot after an upgrade
 
-A model found it by reading the fix of [188.2](188.2-keep-deletes-the-last-trusted-snapshot.md), and showed it on real daemons.
+A tester, a model, found it on real daemons. It came with the fix of [188.2](188.2-keep-deletes-the-last-trusted-snapshot.md), and no release has it.
 
-**How it showed.** A folder held eight snapshots with no label, as release 0.5.0 leaves them. `snapshot attest --keep` added a ninth, whose hash was the lowest, and deleted it at once. All four firms attested it, and `restore` said that no node has it. It showed in 3 of 3 runs. The control, with the highest hash, passed in its one run.
+**How it showed.** A folder had eight snapshots of release 0.5.0. If the next one had the lowest hash of the nine, it was deleted at once, and `restore` found none though the clerks then attested it.
 
-**The cause.** `Folder::open` labels the older files with the new snapshot's block, so the hash decides which of the nine counts as old. That is the new one in one case of nine. By reading, Python does the same.
+**Cause.** The old files were labelled with the new snapshot's block, so their hashes decided which was the oldest.
 
-**A fix** would sort spared labels before the others of their block.
+**Fix.** They are labelled with the block before, in both libraries.
 
-**The test** is [the script](../../tests/open_bugs/b3operator_finds/prune-deletes-the-new-snapshot.py).
+**Test.** `test_the_first_snapshot_after_an_upgrade_is_newer_than_those_of_release_0_5_0`, in clients/python/tests/test_engines.py.

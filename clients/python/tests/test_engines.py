@@ -221,6 +221,25 @@ def test_the_newest_attested_snapshot_stays_however_many_follow_it() -> None:
         assert len(list(folder.iterdir())) == 2 * 9
 
 
+@pytest.mark.parametrize("by_command", [False, True])
+def test_the_first_snapshot_after_an_upgrade_is_newer_than_those_of_release_0_5_0(by_command: bool) -> None:
+    """215.1."""
+    with Venue(1) as venue, Tape(venue.unix(0), start=1) as tape:
+        block, folder = next(iter(tape)), venue.directory / "snapshots"
+        folder.mkdir()
+        for digit in range(8):
+            (folder / f"{'f' * 63}{digit}.book").touch()
+        snapshot = Snapshot("book", block.number, block.hash, b"state")
+        if by_command:
+            (venue.directory / "own").write_bytes(snapshot.data)
+            venue.run(f"snapshot attest book own --block {block.number} --keep {folder} --api unix:0.sock")
+        else:
+            snapshot.keep(folder)
+            snapshot.prune(folder, venue.unix(0))
+        assert (folder / f"{snapshot.sha256}.book").exists()
+        assert len(list(folder.glob(f"*@{block.number - 1}+"))) == 8
+
+
 def test_keep_alone_deletes_only_what_is_too_old_to_restore(tmp_path: Path) -> None:
     for block in range(0, 300_000, 10_000):
         Snapshot("book", block, "0" * 64, b"%d" % block).keep(tmp_path)

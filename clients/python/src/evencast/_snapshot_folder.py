@@ -40,7 +40,7 @@ class Folder:
             else:
                 snapshots.add(it[1])
         for sha256 in snapshots - {it.sha256 for it in self._labels}:
-            self.label(Label(newest_block, sha256, is_spared=True))
+            self.label(Label(max(newest_block - 1, 0), sha256, is_spared=True))
 
     def add(self, label: Label, data: bytes) -> None:
         draft = self._path / f"{self._engine}.{os.urandom(8).hex()}.draft"

@@ -51,7 +51,8 @@ fn parse(file_name: &str, engine: EngineName) -> Option<(SnapshotName, Option<La
 }
 
 impl<'a> Folder<'a> {
-    /// Snapshots that release 0.5.0 kept have no label. Any may be attested, so they are spared as of `newest`.
+    /// Snapshots that release 0.5.0 kept have no label. Any may be attested, so they are spared, as of the block
+    /// before `newest`.
     pub fn open(path: &'a Path, newest: Attestation) -> io::Result<Self> {
         let (engine, mut snapshots) = (newest.name.engine, Vec::new());
         let mut folder = Self { path, labels: BTreeSet::new() };
@@ -71,7 +72,7 @@ impl<'a> Folder<'a> {
         }
         let labelled = BTreeSet::from_iter(folder.labels.iter().map(|it| it.name));
         for name in snapshots.into_iter().filter(|it| !labelled.contains(it)) {
-            folder.label(Label { block: newest.block, name, is_spared: true })?;
+            folder.label(Label { block: newest.block.saturating_sub(1), name, is_spared: true })?;
         }
         Ok(folder)
     }
