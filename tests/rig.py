@@ -78,10 +78,12 @@ def submit():
     def is_taken(*beside):
         return ec("venue", "submit", "--venue", "venue.toml", *beside, unless="would be lost") is not None
 
-    def is_taken_at_a_node():
-        return any(is_taken("--config", it) for it in Path().glob("[0-9]*.toml"))
+    def is_taken_at_a_node(*options):
+        return any(is_taken(*options, "--config", it) for it in Path().glob("[0-9]*.toml"))
 
-    need(is_taken() or until(is_taken_at_a_node, 90), "a removal")
+    # The members that a script removes from a tape that stays stopped are gone for good.
+    is_done = is_taken() or until(is_taken_at_a_node, 20) or until(lambda: is_taken_at_a_node("--gone"), 70)
+    need(is_done, "a removal")
 
 
 def admit(n, mib=1024, address=None):

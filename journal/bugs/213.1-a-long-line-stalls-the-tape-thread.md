@@ -1,4 +1,4 @@
-# 213.1: One member's questions make a long line, which stalls the tape's thread (open, no test in CI)
+# 213.1: One member's questions make a long line, which stalls the tape's thread
 
 The fix of [211.1](211.1-a-returning-member-overfills-a-link.md) caused it, and it is in no release. A tester, a model, found it at 3eebed52, on unchanged daemons beside one altered member. It breaks the promise that colluders cannot stop an honest peer.
 
@@ -8,6 +8,6 @@ On the default of 10 Gbit/s the same happened in three runs of five, which were 
 
 **Cause.** `ReplicaSender::pass` (crates/node/src/tape/replica_sender.rs) compares each new piece with every piece in that peer's line, to drop repeats. Each purse lets one peer have over 10,000 pieces a second, and a line is kept for a second. Four fifths of the node's samples were in that comparison. A turn also lets out only 1 ms of the link, however long it has taken, so a long line makes long turns, and those make a longer line.
 
-**To try.** Keep a set of hashes beside each line, or cap a line at the 1,024 pieces that an honest peer asks for at once.
+**Fix.** Each line has a set of its pieces. I had reckoned a line at 256 notes when I chose the scan, and did not reckon again when I dropped that cap.
 
-**Test.** `tests/open_bugs/t3member_finds/a_long_line_stalls_the_tape_thread.py`.
+**Test.** Only a timing shows it, so no test is in CI. With the fix, the script of ba0a2b06 left the median at 0.09 s and the thread 20% busy, in one run.

@@ -1,4 +1,4 @@
-# 213.2: One member's questions for patches that do not exist take the whole tape thread (open, no test in CI)
+# 213.2: One member's questions for patches that do not exist take the whole tape thread
 
 The fix of [202.2](202.2-an-unseen-fork-makes-members-fetch-whole-blocks.md) caused it, and it is in no release. A tester, a model, found it at 3eebed52, on unchanged daemons beside one altered member. It breaks the promise that colluders cannot stop an honest peer.
 
@@ -6,6 +6,6 @@ The fix of [202.2](202.2-an-unseen-fork-makes-members-fetch-whole-blocks.md) cau
 
 **Cause.** `Giver::handle_note` (crates/replica/src/patch/giver.rs) calls `Blocks::get` for each spot. That takes the archive's lock several times, and builds the set of awaited blocks, before it looks in its own cache. A question so costs over 150 µs. Its answer is one empty piece, so its price is two pieces, and the purse's pool pays for 5,000 of them a second.
 
-**To try.** An honest member lists its spots in order of block, so look each block up once, and stop at a spot that goes back. Charge for each block that is looked up, since a question can name 256.
+**Fix.** A run of spots in one block takes one look-up, and four look-ups cost the asker a piece.
 
-**Test.** `tests/open_bugs/t3member_finds/cheap_lookups_stall_the_tape_thread.py`.
+**Test.** Only a timing shows it, so no test is in CI. With the fix, the script of ba0a2b06 left the median at 0.09 s and the thread 5% busy, in one run.

@@ -1,4 +1,4 @@
-# 215.2: A file system that states no size stops the tape (open, no test in CI)
+# 215.2: A file system that states no size stops the tape
 
 A model found it by reading [the disk's budget](../one-budget-for-the-disk.md), and showed it on real daemons.
 
@@ -6,6 +6,6 @@ A model found it by reading [the disk's budget](../one-budget-for-the-disk.md), 
 
 **The cause,** by reading. `Disk::space` gives that 0 as the disk's size, and both the budget and [the tape's floor](../the-tapes-floor.md) believe it.
 
-**A fix** would treat a size of 0 as unknown.
+**The fix.** `Disk::space` gives such a disk no limit. The script of b0194f15 then confirmed all 600 in its one run.
 
-**The test** is [the script](../../tests/open_bugs/b3operator_finds/a-disk-with-no-size-stops-the-tape.py).
+**The test** is `a_file_system_that_states_no_size_is_not_full`.

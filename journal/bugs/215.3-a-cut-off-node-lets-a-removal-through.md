@@ -1,4 +1,4 @@
-# 215.3: A node that is cut off lets the signers remove the history's only holders (open, no test in CI)
+# 215.3: A node that is cut off lets the signers remove the history's only holders
 
 It is what remains of [204.2](204.2-a-short-partition-lets-a-removal-through.md). A model found it by reading that fix, and showed it on real daemons. It breaks Confirmed and Taped.
 
@@ -10,6 +10,6 @@ A partition of 5 s also let the clerks' removal through, beside a node that had 
 
 **A sibling.** Just after the partition healed, the node said `caught_up` with 15 of 1,357 blocks, and the removal passed while the leavers were up. On that fast link it fetched everything in time.
 
-**A fix** would believe only a node that is getting blocks, and ask for `--gone` beside any other.
+**The fix.** Only a node that is getting blocks is believed. Beside any other the removal takes `--gone`, so that is now also the way to remove the dead clerks of a tape that has stopped. A removal that would need no node at all needs no option either.
 
-**The test** is [the script](../../tests/open_bugs/b3operator_finds/a-cut-off-node-lets-a-removal-through.py).
+**The tests** are `nor_does_a_node_that_was_level_when_they_fell_silent`, in tests/operate/clerks.rs, and [the script](../../tests/record/removal_beside_a_cut_off_node.py), which passed in its one run with the fix.

@@ -291,3 +291,17 @@ fn a_node_that_lacks_the_history_does_not_take_silent_members_for_gone() {
     wait_until(|| venue.fails("venue submit --config a.toml").contains("cannot reach these members: 2, 3"));
     venue.ok("venue submit --gone --config a.toml");
 }
+
+/// 215.3.
+#[test]
+fn nor_does_a_node_that_was_level_when_they_fell_silent() {
+    let mut venue = Venue::started(&["a", "b", "c"]);
+    venue.ok("venue found");
+    venue.publish("a", "old");
+    ["b", "c"].iter().for_each(|name| drop(venue.ok(&format!("venue propose remove {name}"))));
+    venue.ok("venue sign --key venue.toml.key --reviewed-at-node");
+    ["b", "c"].iter().for_each(|name| venue.stop(name, "KILL"));
+    wait_until(|| venue.status("a")["peers_up"] == 0);
+    wait_until(|| venue.fails("venue submit --config a.toml").contains("cannot reach these members: 2, 3"));
+    venue.ok("venue submit --gone --config a.toml");
+}

@@ -34,8 +34,10 @@ impl Venue {
 
 /// Publishes until it is told to stop, and returns its orders once all are confirmed.
 fn trader(name: &'static str, target: Target, stop: Arc<AtomicBool>) -> JoinHandle<Vec<String>> {
+    let (connected, has_connected) = std::sync::mpsc::channel();
     let trade = async move {
         let publisher = Publisher::connect_patient(target).await.unwrap();
+        connected.send(()).unwrap();
         let (mut orders, mut pending) = (Vec::new(), Vec::new());
         while !stop.load(Ordering::Relaxed) {
             let order = format!("{name}{}", orders.len());
@@ -49,9 +51,12 @@ fn trader(name: &'static str, target: Target, stop: Arc<AtomicBool>) -> JoinHand
         }
         orders
     };
-    std::thread::spawn(|| {
+    let thread = std::thread::spawn(|| {
         tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(trade)
-    })
+    });
+    // Its node may be stopped next.
+    has_connected.recv().unwrap();
+    thread
 }
 
 #[test]

@@ -21,6 +21,10 @@ pub trait Disk: Send + Sync + 'static {
     /// The bytes that are free on the disk which has this folder, and its size.
     fn space(&self, folder: &Path) -> io::Result<(u64, u64)> {
         let space = nix::sys::statvfs::statvfs(folder)?;
+        // A file system with no limit, or with none that it knows, says zero.
+        if space.blocks() == 0 {
+            return Ok((u64::MAX, u64::MAX));
+        }
         Ok((space.blocks_available() * space.fragment_size(), space.blocks() * space.fragment_size()))
     }
 }
@@ -45,4 +49,15 @@ pub fn read_around_errors(file: &File, length: u64) -> (Vec<u8>, Option<io::Erro
         }
     }
     (bytes, failure)
+}
+
+#[cfg(test)]
+mod space_tests {
+    use super::*;
+
+    /// 215.2.
+    #[test]
+    fn a_file_system_that_states_no_size_is_not_full() {
+        assert_eq!(RealDisk.space(Path::new("/proc")).unwrap(), (u64::MAX, u64::MAX));
+    }
 }

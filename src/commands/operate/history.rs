@@ -37,12 +37,17 @@ pub fn objection(node: Option<&NodeConfig>, now: &Roster, next: &Roster) -> Opti
             "{risk}; node {me} is still catching up, or asking its peers for earlier blocks, so try again later"
         )));
     }
-    // Silence does not show that a member is gone, and what a node has given up may be just what that member holds.
-    let silent = Vec::from_iter(silent.iter().map(NodeId::to_string)).join(", ");
-    (!silent.is_empty() && (may_gain || !own.tape.missing.is_empty())).then(|| {
+    // A node that gets no blocks cannot know of those that it lacks. What it has given up may be what a silent member holds.
+    let is_current = own.health.confirming && own.tape.stopped_because.is_none();
+    let may_lack = !is_current || !silent.is_empty() && (may_gain || !own.tape.missing.is_empty());
+    let cause = match Vec::from_iter(silent.iter().map(NodeId::to_string)).join(", ") {
+        silent if silent.is_empty() => "gets no blocks".to_owned(),
+        silent => format!("cannot reach these members: {silent}"),
+    };
+    (may_lack && !keeps_signers(now, next)).then(|| {
         Objection::UnlessGone(format!(
-            "{risk}; node {me} may lack some of the history, and cannot reach these members: {silent}. Try again once it \
-             can. If they are gone for good, pass --gone"
+            "{risk}; node {me} may lack some of the history, and {cause}. Try again once that has passed. If the leaving \
+             members are gone for good, pass --gone"
         ))
     })
 }

@@ -1,6 +1,6 @@
 //! Lets the replica's notes go as the link has room for them. Peers take turns, and each one's notes leave in order.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,10 +12,29 @@ use evencast_types::{Instant, NodeId};
 const STALE_AFTER: Duration = Duration::from_secs(1);
 const SMALL_BYTES: usize = 128;
 
+#[derive(Default)]
+struct Line {
+    notes: VecDeque<(Instant, Bytes)>,
+    /// The pieces among them. A peer that is kept waiting asks for the same ones again.
+    pieces: HashSet<Bytes>,
+}
+
+impl Line {
+    fn add(&mut self, now: Instant, note: Bytes, is_piece: bool) {
+        if !is_piece || self.pieces.insert(note.clone()) {
+            self.notes.push_back((now, note));
+        }
+    }
+
+    fn pop(&mut self) -> Option<Bytes> {
+        self.notes.pop_front().map(|it| it.1).inspect(|it| _ = self.pieces.remove(it))
+    }
+}
+
 pub(super) struct ReplicaSender {
     link: SpareLink,
     /// None is empty.
-    lines: BTreeMap<NodeId, VecDeque<(Instant, Bytes)>>,
+    lines: BTreeMap<NodeId, Line>,
     last_served: NodeId,
 }
 
@@ -30,7 +49,7 @@ impl ReplicaSender {
         now: Instant,
         new: impl IntoIterator<Item = (NodeId, Bytes)>,
     ) -> Vec<(NodeId, Bytes)> {
-        self.lines.retain(|_, line| now < line[0].0 + STALE_AFTER);
+        self.lines.retain(|_, line| now < line.notes[0].0 + STALE_AFTER);
         let mut due = Vec::new();
         for (to, note) in new {
             // An answer's end follows its pieces. This node's own questions wait for nothing.
@@ -39,21 +58,19 @@ impl ReplicaSender {
             let is_end = matches!(kind, Some(Note::End { .. }));
             let is_first = self.lines.is_empty();
             match self.lines.get_mut(&to) {
-                // A peer that is kept waiting asks for the same pieces again.
-                Some(line) if is_bulk && line.iter().any(|it| it.1 == note) => {}
-                Some(line) if is_bulk || is_end => line.push_back((now, note)),
+                Some(line) if is_bulk || is_end => line.add(now, note, is_bulk),
                 None if is_bulk && !(is_first && self.link.take(now, note.len())) => {
-                    self.lines.insert(to, [(now, note)].into());
+                    self.lines.entry(to).or_default().add(now, note, true);
                 }
                 _ => due.push((to, note)),
             }
         }
         while let Some(to) = self.next_peer()
             && let Some(line) = self.lines.get_mut(&to)
-            && self.link.take(now, line[0].1.len())
+            && self.link.take(now, line.notes[0].1.len())
         {
-            due.extend(line.pop_front().map(|(_, note)| (to, note)));
-            if line.is_empty() {
+            due.extend(line.pop().map(|note| (to, note)));
+            if line.notes.is_empty() {
                 self.lines.remove(&to);
             }
             self.last_served = to;

@@ -21,6 +21,8 @@ const OVERHEAD_BYTES: usize = 256;
 const KEEP_FOR: Duration = Duration::from_secs(5);
 /// One note has no further entry read once it has had so much.
 const MOST_READ_BYTES: u32 = 1 << 20;
+/// Looking up so many blocks costs a peer as much as a piece.
+const LOOKS_PER_PIECE: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct Giver {
@@ -102,7 +104,7 @@ impl Giver {
         let is_comparison = matches!(note, PatchNote::Compare { .. });
         let purse = if is_comparison { &mut self.for_marks } else { &mut self.for_batches };
         let Some(account) = purse.open(now, from, members) else { return };
-        let (before, mut read_bytes) = (out.len(), 0);
+        let (before, mut read_bytes, mut looks) = (out.len(), 0, 0);
         let mut send = |note: PatchNote<'_>| out.push((from, Note::Patch(note).encode().into()));
         match note {
             PatchNote::Compare { block, from, salt, prints } => {
@@ -112,22 +114,22 @@ impl Giver {
                 }
             }
             PatchNote::AskBatches { ask, first, spots } => {
-                let (mut answer, mut lacked) = (Vec::new(), None);
-                for &bytes in spots.as_chunks().0.iter().take(MOST_SPOTS) {
-                    let spot @ (block, index) = decode_spot(first, bytes);
-                    let batches =
-                        (lacked != Some(block)).then(|| self.blocks.get(now, tape, block, &mut read_bytes));
-                    let batch = match batches.flatten() {
-                        Some(batches) => batches.get(index as usize),
-                        None => fetched.get(&(*lacked.insert(block), spot.1)),
-                    };
-                    let Some(batch) = batch.map(Batch::bytes) else { continue };
-                    if answer.len() + FRAMING_BYTES + batch.len() > WINDOW_BYTES as usize {
-                        break;
+                let (mut answer, spots) = (Vec::new(), spots.as_chunks().0);
+                let is_same_block = |a: &_, b: &_| decode_spot(first, *a).0 == decode_spot(first, *b).0;
+                'blocks: for spots in spots[..spots.len().min(MOST_SPOTS)].chunk_by(is_same_block) {
+                    let batches = self.blocks.get(now, tape, decode_spot(first, spots[0]).0, &mut read_bytes);
+                    looks += 1;
+                    for &bytes in spots {
+                        let spot = decode_spot(first, bytes);
+                        let batch = batches.map_or_else(|| fetched.get(&spot), |it| it.get(spot.1 as usize));
+                        let Some(batch) = batch.map(Batch::bytes) else { continue };
+                        if answer.len() + FRAMING_BYTES + batch.len() > WINDOW_BYTES as usize {
+                            break 'blocks;
+                        }
+                        answer.put_slice(&bytes);
+                        answer.put_u32_le(batch.len() as u32);
+                        answer.put_slice(batch);
                     }
-                    answer.put_slice(&bytes);
-                    answer.put_u32_le(batch.len() as u32);
-                    answer.put_slice(batch);
                 }
                 let total = answer.len() as u32;
                 let pieces = answer.chunks(PIECE_BYTES).chain(answer.is_empty().then_some(&[][..]));
@@ -137,7 +139,7 @@ impl Giver {
             }
             PatchNote::Differing { .. } | PatchNote::Batches { .. } => {}
         }
-        account.charge(now, out.len() - before, read_bytes);
+        account.charge(now, out.len() - before + looks / LOOKS_PER_PIECE, read_bytes);
     }
 }
 

@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
-"""Bug 215.3: a node that is cut off must not vouch for the history when the signers remove its holders.
+"""removal_beside_a_cut_off_node.py path/to/evencast: such a node does not vouch for the history (215.3).
 
 Node 3 is level with the tape, and is then cut off. The venue trades for a minute, and moves to new hosts on
 slow links. The signers submit the old members' removal beside node 3, with no `--gone`, and the partition
 heals. With CONTROL=1 it heals before they submit.
 
-Not in CI: it takes two minutes, and needs tc.
+It takes two minutes, and needs tc.
 """
 
 import subprocess
