@@ -34,8 +34,9 @@ pub struct Costs {
     pub forward_ns: u32,
     /// Checking a batch, logging it and writing it to a subscriber.
     pub check_batch_ns: u32,
-    /// How many times quicker that is while datagrams wait, and other threads help.
-    pub helped_speed: u32,
+    /// What is left of those two while datagrams wait, and other threads read and check them.
+    pub helped_receive_percent: u32,
+    pub helped_check_percent: u32,
     /// Planning a burst: for each timed copy, for each other datagram, and more for each distinct payload.
     pub plan_copy_ns: u32,
     pub plan_shard_ns: u32,
@@ -62,9 +63,9 @@ impl Costs {
     pub fn measured(nodes: usize, link_mbit_s: u32) -> Self {
         // A small venue's waking is fitted to the lab's median head start at 100 nodes.
         let (threads, copy_ns, cold_ns) = if nodes >= 500 { (16, 3500, 12_000) } else { (1, 2200, 21_000) };
-        // With helpers, a full core thread takes 11.9 us over a one-order batch and its datagram. A small venue has none.
-        let (receive_ns, check_batch_ns, helped_speed) =
-            if threads > 1 { (6500, 16_200, 3) } else { (9000, 15_000, 1) };
+        // With helpers, a full core thread takes 3.0 us over a datagram and 3.7 over a one-order batch. A small venue has none.
+        let (receive_ns, check_batch_ns, helped_receive_percent, helped_check_percent) =
+            if threads > 1 { (6500, 16_200, 46, 23) } else { (9000, 15_000, 100, 100) };
         let stall =
             |every_us: u64, lasts_us: u64| Stall { every_ns: every_us * 1000, lasts_ns: lasts_us * 1000 };
         Self {
@@ -80,7 +81,8 @@ impl Costs {
             fanout_ns: 10_000,
             forward_ns: 4500,
             check_batch_ns,
-            helped_speed,
+            helped_receive_percent,
+            helped_check_percent,
             plan_copy_ns: 140,
             plan_shard_ns: 40,
             plan_payload_ns: 210,

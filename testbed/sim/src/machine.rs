@@ -13,7 +13,7 @@ use crate::world::World;
 /// The daemon takes its inputs in turns, so an order or a timer waits for one turn's datagrams at
 /// most. The rest wait in the socket's buffer.
 const LONGEST_TURN_NS: u64 = 1_000_000;
-/// With this much work in hand, the core's thread wakes others to help with signatures.
+/// With this much work in hand, the core's thread wakes others to read its socket and check signatures.
 const WORTH_HELP_NS: u64 = 200_000;
 
 /// What has crossed a host's interface, in IP bytes, and what its node has checked.
@@ -104,8 +104,15 @@ impl Machine {
 
     pub fn check_batch(&mut self, costs: &Costs) {
         self.usage.batches += 1;
-        let speed = if self.core_ns > self.now_ns + WORTH_HELP_NS { costs.helped_speed } else { 1 };
-        self.work(costs.check_batch_ns / speed);
+        self.work(self.with_help(costs.check_batch_ns, costs.helped_check_percent));
+    }
+
+    pub fn receive_ns(&self, costs: &Costs) -> u32 {
+        self.with_help(costs.receive_ns, costs.helped_receive_percent)
+    }
+
+    fn with_help(&self, cost_ns: u32, percent: u32) -> u32 {
+        if self.core_ns > self.now_ns + WORTH_HELP_NS { cost_ns * percent / 100 } else { cost_ns }
     }
 
     pub fn plan<S: Suite>(&mut self, costs: &Costs, burst: &Burst<S>) {
