@@ -357,3 +357,10 @@ fn no_route_that_is_hidden_from_the_start_is_credited_by_a_node_that_takes_order
         }
     }
 }
+
+#[test]
+fn a_victims_address_is_judged_by_the_route_to_the_victim() {
+    let options = RunOptions { nodes: 20, seconds: 0.2, ..listed("far-address:form=victims-address") };
+    let errors = run(&options, Variant::Attacked, |_| ()).0.report.estimate_error.unwrap();
+    assert!(errors.all.too_high_us.max.unwrap() < 500.0, "{:?}", errors.all);
+}

@@ -53,7 +53,7 @@ struct Options {
     /// Print each look on standard error.
     #[arg(long)]
     trace: bool,
-    /// Print each false credit on standard error, every five seconds.
+    /// Print each false credit and each late honest pair on standard error, every five seconds.
     #[arg(long)]
     list: bool,
 }
@@ -170,15 +170,15 @@ fn main() -> anyhow::Result<()> {
                     ((credit.as_nanos() as i64 - due_ns as i64) / 1000, usize::from(lies(to)));
                 (pairs[side], late[side]) = (pairs[side] + 1, late[side] + u64::from(excess_us < -1000));
                 latest_us[side] = latest_us[side].max(-excess_us);
-                if excess_us > options.over && (lies(to) || run.attack.is_none() && movers.is_empty()) {
+                let is_false =
+                    excess_us > options.over && (lies(to) || run.attack.is_none() && movers.is_empty());
+                let is_wrong = is_false || (excess_us < -1000 && !lies(to));
+                if is_wrong && options.list && elapsed_ns % (10 * LOOK_NS) == 0 {
+                    let verdict = core.estimator().verdict(to);
+                    eprintln!("{from} to {to}: {excess_us} us, {:?}, {}", verdict.cause, verdict.evidence);
+                }
+                if is_false {
                     (false_credits, worst) = (false_credits + 1, worst.max(Some((excess_us, from, to))));
-                    if options.list && elapsed_ns % (10 * LOOK_NS) == 0 {
-                        let verdict = core.estimator().verdict(to);
-                        eprintln!(
-                            "{from} to {to}: {excess_us} us, {:?}, {}",
-                            verdict.cause, verdict.evidence
-                        );
-                    }
                     (paid, paid_under_fair) = (paid + 1, paid_under_fair + u64::from(is_fair));
                 }
             }

@@ -45,6 +45,13 @@ impl<S: Suite> Simulation<S> {
         reasons
     }
 
+    /// The node whose host gets the peer's copies. A colluder may have given another's address, and then reads none of them.
+    pub(crate) fn addressee(&self, peer: NodeId) -> NodeId {
+        let address = self.roster.member(peer).map(|it| *it.address.ip());
+        let has_it = |id: &NodeId| Some(self.world.network.host((*id).into()).address) == address;
+        [peer].into_iter().chain(self.nodes()).find(has_it).unwrap_or(peer)
+    }
+
     pub(crate) fn misjudged(&self) -> Vec<Misjudged> {
         let (ids, network) = (self.roster.ids(), &self.world.network);
         let honest = ids.iter().copied().filter(|&id| !self.colludes(id));
@@ -52,10 +59,11 @@ impl<S: Suite> Simulation<S> {
         let senders: Vec<_> = senders.filter_map(|id| Some((id, self.core(id)?.estimator()))).collect();
         let judge = |&peer: &NodeId| {
             let (mut errors_us, mut causes) = ([Vec::new(), Vec::new()], BTreeMap::new());
+            let addressee = self.addressee(peer);
             for (sender, estimator) in senders.iter().filter(|it| it.0 != peer) {
                 let credit_ns = estimator.one_way(peer).unwrap_or_default().as_nanos() as i64;
                 let error_us = (credit_ns
-                    - network.quickest_last_router_ns((*sender).into(), peer.into()) as i64)
+                    - network.quickest_last_router_ns((*sender).into(), addressee.into()) as i64)
                     / 1000;
                 if error_us.abs() > NOTABLE_US {
                     errors_us[usize::from(error_us < 0)].push(error_us);

@@ -105,6 +105,7 @@ impl<S: Suite> Simulation<S> {
         let now = Instant::from_nanos(self.now_ns());
         let present: Vec<_> =
             self.nodes().zip(&meter.plan().peers).filter(|&(node, _)| meter.is_present(node, now)).collect();
+        let addressees: Vec<_> = self.nodes().map(|node| self.addressee(node)).collect();
         let network = &self.world.network;
         let of_shard = |shard: &mut Shard<S>| {
             let mut errors = EstimateErrors::default();
@@ -116,7 +117,8 @@ impl<S: Suite> Simulation<S> {
             {
                 let (from, Some(process)) = (host.machine.id(), host.process()) else { continue };
                 for &(to, peer) in present.iter().filter(|(to, _): &&(_, &Peer)| *to != from) {
-                    errors.add_in(network, from, to, peer, process.core.estimator().one_way(to));
+                    let credit = process.core.estimator().one_way(to);
+                    errors.add_in(network, from, addressees[to.index()], peer, credit);
                 }
             }
             errors
