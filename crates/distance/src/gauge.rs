@@ -242,10 +242,16 @@ impl Gauge {
     /// slowest level is twice as far up as the commonest.
     fn find_branches(&mut self, census: &Census, old_floor: Micros) {
         let (floor, recent) = (self.floor, self.recent());
-        let level = level::highest(recent, floor).map(|it| it - floor);
+        // A level that has not been met since the floor first was may as well be a route that has shortened.
+        let since_floor = recent.iter().rposition(|&it| it <= floor + Micros::NOISE).unwrap_or(0);
+        let is_current = |level: Micros| recent[..since_floor].iter().any(|&it| level::is_alike(it, level));
+        let level = level::all(recent, floor).filter(|&it| is_current(it)).max().map(|it| it - floor);
         let most = census.widest(floor).max(level.unwrap_or_default() * 2) + Micros::NOISE;
         let gaps = recent.iter().map(|&it| it - floor).filter(|&it| it > Micros::NOISE && it <= most);
-        let known = if self.is_uneven() { self.width + (old_floor - floor) } else { Micros::ZERO };
+        // The width may be an earlier route's, whose floor was on another branch.
+        let is_met = recent.iter().any(|&it| (it - old_floor - self.width).abs() <= Micros::NOISE);
+        let fall = Some(old_floor - floor).filter(|&it| it <= most && is_met).unwrap_or_default();
+        let known = if self.is_uneven() { self.width + fall } else { Micros::ZERO };
         let is_forgotten = recent.len() == KEPT && gaps.clone().next().is_none();
         self.width = if is_forgotten { Micros::ZERO } else { gaps.fold(known, Micros::max) };
         self.has_recurred |= level.is_some();
@@ -314,6 +320,24 @@ mod tests {
             assert!(gauge.is_uneven());
         }
         assert_eq!(census.widest(Micros(ROUTE)), Micros::ZERO);
+    }
+
+    /// Until the census has found a node's routes even, no fall is taken for a new route at once.
+    #[test]
+    fn routes_that_have_shortened_show_no_branch() {
+        for branch in [0, 2000] {
+            let mut census = Census::default();
+            for _ in 0..3 {
+                let mut gauge = Gauge::new(Micros(3 * ROUTE));
+                for route in [3 * ROUTE, ROUTE] {
+                    for rtt in [0, branch].repeat(3).into_iter().map(|it| Micros(route + it)) {
+                        let (before, shift) = (gauge, gauge.sample(rtt, &census));
+                        census.count(&before, rtt, shift, &gauge);
+                    }
+                }
+            }
+            assert_eq!(census.widest(Micros(3 * ROUTE)).max(Micros(branch)), Micros(branch));
+        }
     }
 
     #[test]

@@ -13,15 +13,23 @@ pub const TO_RECUR: usize = 3;
 /// Two samples of one level differ by less, as routers' times to make a reply do.
 const ALIKE: Micros = Micros(200);
 
-/// Whether `sample` is a level among `samples`, which include it.
-pub fn recurs(sample: Micros, samples: &[Micros]) -> bool {
-    samples.iter().filter(|&&it| (it - sample).abs() <= ALIKE).count() >= TO_RECUR
+pub fn is_alike(one: Micros, other: Micros) -> bool {
+    (one - other).abs() <= ALIKE
 }
 
-/// The highest level among `samples` that lies wholly above `floor` and its noise.
-pub fn highest(samples: &[Micros], floor: Micros) -> Option<Micros> {
+/// Whether `sample` is a level among `samples`, which include it.
+pub fn recurs(sample: Micros, samples: &[Micros]) -> bool {
+    samples.iter().filter(|&&it| is_alike(it, sample)).count() >= TO_RECUR
+}
+
+/// The `samples` that are of a level which lies wholly above `floor` and its noise.
+pub fn all(samples: &[Micros], floor: Micros) -> impl Iterator<Item = Micros> {
     let top_of_floor =
         samples.iter().copied().filter(|&it| it <= floor + Micros::NOISE).fold(floor, Micros::max);
-    let is_above = |sample: Micros| sample > (floor + Micros::NOISE).max(top_of_floor + ALIKE);
-    samples.iter().copied().filter(|&it| is_above(it) && recurs(it, samples)).max()
+    let is_above = move |sample: Micros| sample > (floor + Micros::NOISE).max(top_of_floor + ALIKE);
+    samples.iter().copied().filter(move |&it| is_above(it) && recurs(it, samples))
+}
+
+pub fn highest(samples: &[Micros], floor: Micros) -> Option<Micros> {
+    all(samples, floor).max()
 }
