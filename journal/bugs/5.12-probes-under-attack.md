@@ -45,7 +45,7 @@ They added about 10% to a node's probes, which is the limit of their test, becau
 
 ## In a listed venue
 [Watchers](../watchers.md) have since ended this for listed sites, whose senders no longer press on. What is left there is that the budgets of several lots add up if their sites all move behind one flooded router.
-The tests allow a flooded router 1,200 probes a second and any other 350. Among 120 nodes they get 898 and exactly 350, so `sites_that_all_move_behind_one_router_do_not_add_up_their_watchers_probes` passes with nothing to spare. Among 240 they get 17,400 and 153.
+The tests allow a flooded router 1,200 probes a second and any other 350. Among 120 nodes they get 898 and exactly 350, so `sites_that_all_move_behind_one_router_do_not_add_up_their_watchers_probes` passes with nothing to spare. Among 240 they got 17,400 and 153, and the first now gets 2,805.
 So `more_sites_that_move_behind_one_router_do_not_add_up_their_watchers_probes` is expected to fail, and `no_router_is_stormed_while_floods_hide_shorter_routes_and_watchers_lie` holds the rest.
 
 A later check by every sender brought a storm of 3,121 a second back. [That is mended](../own-routes.md), though the aim of 350 is still missed.
@@ -75,7 +75,14 @@ We tried it all the same, in 0af70a64. A watcher took its own silent lots for a 
 | One for all | 1,735 | Over 70 s, when the run ended |
 
 That still missed the budget, since a watcher with one silent lot must take it for the only one. An early read is worse than probes at a router that is already flooded, so it was not kept.
-A line of one site could do without its surge, which should bring a start back to about 5,900. That would not help a later move, and would delay an honest site's first sight. It was not tried.
+
+### A surge in step with the lot
+Until a watcher has had a leak of its own, the front of a line now gets a sixteenth of the surge for each site of its lot. Those 240 nodes then sent the router **2,805** probes a second, against 17,400, and all said `fair` after 30 s. Lots of sixteen sites or more are as they were. `word_of_a_leak_gives_a_line_no_more_probes_than_its_sites_can_use` holds it.
+That is still over the budget, it still grows with the number of colluders' sites, and a later move surges as before. Even the ordinary looks grow so: 600 sites with 31 watchers each, every 5 s, come to 3,700 a second (calculated).
+
+### The 350 of an unflooded router
+Among those 120 nodes, other changes tipped one anchor from 350 probes a second to 351. I guessed that busy senders' timing added to their checks for a queue, but leaving that out changed nothing.
+A log of its probes showed twenty senders behind it, most of which checked it twelve times a second. They had been offered orders, had heard none of each other's, and so each took itself to be alone. Venues of 200 or more already had senders tell each other that, and those of 100 or more now do.
 
 ## State
 For open venues, [two attempts](#what-was-tried) failed: each still missed the limit, and left the victim late. For listed ones, [two rounds of bounds](../own-routes.md) cut the load but missed the aim.

@@ -1,7 +1,7 @@
 //! The senders that check one router for a queue share its budget for that.
 //!
-//! In a large venue, each tells the others when it has orders to send. Counting only their orders would leave each to think itself alone
-//! while all begin together, or while their orders are refused.
+//! In a venue of 100 or more, each tells the others when it has orders to send. Counting only their orders would leave each to think
+//! itself alone while all begin together, or while their orders are refused.
 
 use std::time::Duration;
 
@@ -19,6 +19,8 @@ const FLOW_MEMORY: f32 = 8.0;
 const ORDER_A_MINUTE_AGO: f32 = 0.0003;
 /// A claim counts as this much of an order, and is repeated before it has faded.
 const CLAIM: (f32, Duration) = (0.5, Duration::from_secs(40));
+/// A fifth of so many may share an anchor, and each would check it twelve times a second.
+const FEWEST_TO_CLAIM: usize = 100;
 /// With no anchor to tell, members this near may have the same second hop.
 const SAME_TOWN: Micros = Micros(4000);
 
@@ -45,7 +47,7 @@ impl Listed {
 
     /// This node has been offered an order.
     pub(super) fn claim_checks(&mut self, now: Instant) {
-        if now < self.claim_at || self.pace.is_small() || !self.uplink.is_shared(now) {
+        if now < self.claim_at || self.pace.members < FEWEST_TO_CLAIM || !self.uplink.is_shared(now) {
             return;
         }
         self.claim_at = now + CLAIM.1;

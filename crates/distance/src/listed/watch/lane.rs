@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use evencast_types::{Instant, NodeId};
 
+use super::line::SITES_ABREAST;
 use crate::listed::pools::{SURGE, SURGE_AT_FIRST_SIGHT};
 use crate::probe::BETWEEN_TRIES;
 
@@ -127,15 +128,25 @@ impl Lane {
         calm + (flood - calm) * if is_sure { 1.0 } else { (told.powi(2) * crew.sites as f64).min(1.0) }
     }
 
+    /// A word is enough to open a line, and the sites of many lots may have moved behind one router. So until it has had a
+    /// leak of its own, a front has only as much as its lot's sites can use.
+    fn surge(&self, now: Instant, crew: Crew) -> f64 {
+        match crew.is_front {
+            true if self.has_leaked(now) => SURGE_AT_FIRST_SIGHT,
+            true => SURGE_AT_FIRST_SIGHT * (crew.sites as f64 / SITES_ABREAST as f64).min(1.0),
+            false => SURGE,
+        }
+    }
+
     /// Books one probe. `jitter` is near 1.
     pub fn take(&mut self, now: Instant, crew: Crew, jitter: f64) {
         let (pool, surges) = (self.pool(now, crew, &self.nearby), self.surges(now, crew));
+        let surge = self.surge(now, crew);
         let (part, free_at) = match (crew.is_front, self.has_a_line(now)) {
             (true, _) => (LINES_PART, &mut self.line_at),
             (false, true) => (1.0 - LINES_PART, &mut self.free_at),
             (false, false) => (1.0, &mut self.free_at),
         };
-        let surge = if crew.is_front { SURGE_AT_FIRST_SIGHT } else { SURGE };
         let gap = Duration::from_secs_f64(crew.seats as f64 / (pool * crew.share * part) * jitter);
         *free_at = now.max(*free_at)
             + if surges { gap.div_f64(surge / crew.pools[1]).max(BETWEEN_TRIES) } else { gap };
@@ -225,6 +236,21 @@ mod tests {
         }
         let seconds = (now - Instant::ZERO).as_secs_f64();
         ((f64::from(lane.silences.own) * 31.0 / seconds).round() as u32, seconds.round() as u64)
+    }
+
+    #[test]
+    fn word_of_a_leak_gives_a_line_no_more_probes_than_its_sites_can_use() {
+        let probes_a_second = |sites| {
+            let (mut lane, mut now) = (Lane::default(), Instant::ZERO);
+            let crew = Crew { sites, is_front: true, may_surge: true, ..CREW };
+            lane.hear_of_leak(now, NodeId(0));
+            for _ in 0..100 {
+                lane.take(now, crew, 1.0);
+                now = lane.line_at();
+            }
+            (100.0 * crew.seats as f64 / (now - Instant::ZERO).as_secs_f64()).round() as u32
+        };
+        assert_eq!([1, 4, 16, 50].map(probes_a_second), [55, 220, 880, 880]);
     }
 
     #[test]

@@ -17,7 +17,7 @@ use crate::listed::{Listed, PATIENCE};
 /// With 15% colluding, those that never look fill so long a front for one site in a thousand. A longer one wastes answers.
 pub(super) const FRONT: usize = 7;
 /// A look waits for several round trips before it can press on, so fewer sites than this leave much of a surge unused.
-const SITES_ABREAST: usize = 16;
+pub(super) const SITES_ABREAST: usize = 16;
 /// The other watchers hear of a sight at once. Every sender has heard of it after this long.
 const SIGHT_TRAVELS: Duration = Duration::from_secs(20);
 
