@@ -38,6 +38,8 @@ pub(super) struct Facts {
     pub slow_hop: Micros,
     /// If one of its router and this host's is on the other's way out, the vouched round trip between them.
     pub in_line: Option<Micros>,
+    /// It is the lower of the two, and its last link is stated, so the hop before its gateway shows its distance too.
+    pub is_below: bool,
     /// With no anchor: the outermost router with members on its way in, and the vouched round trip from there.
     pub under: Option<(Ipv4Addr, Micros)>,
     /// The way to it does not pass the link that this host checks for a queue.
@@ -255,6 +257,14 @@ impl Station {
         self.floor().min(self.gauge.map(|gauge| gauge.floor - gauge.doubt(census)))
     }
 
+    /// The same for a site that has left its listed route. Echoes miss the branches that are picked by ports, so its members
+    /// would gain one by flooding the router.
+    pub fn least_round_trip(&self, census: &Census) -> Option<Micros> {
+        let has_answered = self.quickest_datagram.is_some() || self.flows.least().is_some();
+        let unmet = self.floor().filter(|_| !has_answered || self.port_misses > 1);
+        unmet.map(|floor| floor - census.widest(floor)).into_iter().chain(self.round_trip(census)).min()
+    }
+
     /// A probe that was about as quick as the floor, while the gauge wants one repeated.
     pub fn repeat(&self) -> Option<Query> {
         let gauge = self.gauge.filter(Gauge::wants_a_repeat)?;
@@ -312,6 +322,7 @@ impl Listed {
             last_link: Micros::there_and_back(site.last_link.unwrap_or_default()),
             slow_hop: Micros::of(site.slow_hop.unwrap_or_default()),
             in_line: in_line.map(|router| Micros::there_and_back(router.length)),
+            is_below: above.is_none() && below.is_some() && site.last_link.is_some(),
             under: (site.anchors.last().filter(|_| timed_anchors(site, &self.last_routers).next().is_none()))
                 .map(|router| (router.address, Micros::there_and_back(router.length))),
             shares_anchor: site.anchors.iter().any(|it| Some(it.address) == self.exit.anchor),

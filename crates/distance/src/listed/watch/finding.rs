@@ -213,7 +213,10 @@ impl Listed {
 
     /// What a shortfall leaves of the round trip to the place.
     fn found_distance(&self, place: &Place, evidence: Evidence) -> Option<Micros> {
-        let timed = |key: Key| self.stations[&key].round_trip(&self.census);
+        let timed = |key: Key| match place.finding.has_left_its_anchor() {
+            true => self.stations[&key].least_round_trip(&self.census),
+            false => self.stations[&key].round_trip(&self.census),
+        };
         let (last_link, is_local) = (place.facts.last_link, self.local_length(place).is_some());
         // Wherever a site nearby has gone, its copies cross this host's access link, and its own last link.
         let least = if is_local { evidence.router + last_link } else { last_link };
