@@ -112,6 +112,31 @@ fn a_gateway_that_answers_as_late_as_before_bears_out_no_saved_way() {
 }
 
 #[test]
+#[should_panic(expected = "open bug 206.4")]
+fn nor_does_it_in_a_venue_of_forty() {
+    let mut bench = Bench::new(Some(GATEWAY), true, 0);
+    bench.member_hops = Some(9);
+    bench.assert_settles(20, 60);
+    let absent = |id: u8| Member {
+        id: NodeId(id.into()),
+        name: id.to_string(),
+        keys: vec![PublicKey([id; 32])],
+        address: SocketAddrV4::new(Ipv4Addr::new(192, 0, 2, 10 + id), 7400),
+        gateway: None,
+    };
+    let members = bench.roster.members().cloned().chain((2..40).map(absent)).collect();
+    let notes = bench.roster.prefixes().to_vec();
+    bench.roster = Arc::new(Roster::new("test".into(), [7; 32], Rules::default(), members, notes).unwrap());
+    bench.way = PEERING.iter().map(|&hop| if hop.0 == LAST { (LAST, 60) } else { hop }).collect();
+    bench.restart();
+    let mut credits = Vec::new();
+    bench.watch(60, |bench| credits.extend(bench.is(Progress::Done).then(|| bench.credit_ms()).flatten()));
+    credits.dedup();
+    assert_eq!(credits.last(), Some(&5));
+    assert_eq!(credits, [5], "open bug 206.4");
+}
+
+#[test]
 fn a_credit_comes_back_after_an_outage() {
     for (blind, refuses, restarts) in (0..12).map(|it| (PROOFS[it % 3], it / 3 % 2 == 1, it >= 6)) {
         for mut bench in benches(blind) {
