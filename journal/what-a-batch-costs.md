@@ -79,4 +79,4 @@ The whole gain is from the charge. No real venue has run these bursts, and the r
 - **150,000 batches/s is carried, but within 5 ms in only one run of three.** The core thread is full: 0.23 cores are the kernel's, and 0.17 are sums that it still takes from helpers while it waits for them. No other function has over 0.025.
 - **A member's cores did not move on Zen 3:** 0.86, 0.92 and 1.09, against 0.85, 0.97 and 0.99 in turn. At 20,000 orders/s groups are small, and none of this helps a lone batch without IFMA. The core thread spent 0.29 cores in the kernel and 0.12 on signatures. So 0.7 needs fewer wake-ups, and not cheaper batches.
 
-**The new charge is taken back for now.** With it a test of the estimator failed, which is [202.4](bugs/202.4-a-victims-address-gains-among-every-form.md). The simulated figures of this page are of 06d24620.
+The new charge was taken back for a while, since it uncovered [202.4](bugs/202.4-floods-hide-a-moved-address.md). The simulated figures of this page are of 06d24620.

@@ -10,4 +10,4 @@
 
 **Cost.** A twin that is up to 1.3 ms farther than the shared post credits its whole leg, where the limit was 0.5 ms. The fix adds nothing to the path of an order.
 
-**Test.** `a_twin_that_takes_a_peer_over_is_no_stand_in` fails without it, and `a_post_that_would_not_have_been_chosen_is_a_stand_in` holds the other side.
+**Test.** `a_twin_that_takes_a_peer_over_is_no_stand_in` fails without it, and `a_post_that_would_not_have_been_chosen_is_a_stand_in` holds the other side. The tester's script showed the bug before the fix, and passed with it, as did its control. One run of the control failed in its set-up on overloaded cores.

@@ -39,7 +39,6 @@ The table gives the last second that paid, in simulation, with `paid --rate 5 --
 
 The last one made no honest pair over 0.2 ms late, and no unflooded router got over 333 probes in a second, against 361 before. A place for each subnet is far quicker, but it made an honest peer 86 ms late for a moment, and [costs too many probes](../silent-routes.md#every-subnet-is-a-place). It would need the subnets to share one trace.
 
-**That commit was taken back**, because `false_watchers_hide_no_shorter_route_on_a_routed_network` failed with it, by a gain of 3.8 ms. That test plays a seed on which the open bug 182.2 happens not to show, so a change in timing may only have tipped it. There was no time to find out.
-`nor_does_it_earn_anything_for_a_moved_site_with_no_anchor`, which is expected to fail, also stopped doing so in the expected way, and we did not see how. Both tests of every form passed with it. It was not run on real routers, nor in a venue of 200 or more, which audits more seldom. The next step is to compare seeds 71100 to 71108 of that test with and without it.
+That commit was first taken back, because `false_watchers_hide_no_shorter_route_on_a_routed_network` failed with it. [Nine seeds with and without it](182.2-moved-site-gains-on-a-routed-network.md#nine-seeds-before-and-after) showed that it only tipped [an older fault](206.3-a-moved-site-gains-a-branch-by-a-flood.md). That is mended, and **the audit is back**.
 
-`a_second_subnet_with_no_anchor_is_found_in_half_a_minute` and `a_second_subnet_with_no_anchor_is_found_as_soon_behind_floods` are expected to fail. The first passed with that commit.
+`a_second_subnet_with_no_anchor_is_found_in_half_a_minute` fails without it. Behind floods the move still pays for up to 40 s, so `a_second_subnet_with_no_anchor_is_found_as_soon_behind_floods` is expected to fail. A venue of 200 or more audits more seldom, and was not timed.

@@ -155,6 +155,15 @@ fn false_watchers_hide_no_shorter_route_on_any_routed_network() {
     }
 }
 
+/// On this seed, a moved site is listed below the last router of eight senders, and has no other anchor.
+#[test]
+fn a_site_below_a_senders_own_router_cannot_move_behind_a_queue() {
+    let listed = listed("hide-shortening+false-watch", 71103);
+    let mut simulation = cold_start(&RunOptions { profile: ProfileName::Routed, nodes: 60, ..listed });
+    wait(&mut simulation, 20_000);
+    assert_eq!(credits_over(5000, &simulation, |peer| peer == NodeId(15)), [""; 0]);
+}
+
 /// The last second of a minute in which some credit was false, if the sites move in the first.
 fn paid_until_s(has_anchors: bool) -> u64 {
     let options = RunOptions { rate: 4.0, seconds: 60.0, ..shorter_for_a_few(":start=1s") };
@@ -351,10 +360,9 @@ fn start_with_no_anchor_for_a_second_subnet(options: &RunOptions) -> Simulation<
 }
 
 #[test]
-#[should_panic(expected = "open bug 83.22")]
 fn a_second_subnet_with_no_anchor_is_found_in_half_a_minute() {
     let simulation = start_with_no_anchor_for_a_second_subnet(&with_no_attack());
-    assert_eq!(false_credits_of_a_second_subnet(simulation, false), [""; 0], "open bug 83.22");
+    assert_eq!(false_credits_of_a_second_subnet(simulation, false), [""; 0]);
 }
 
 #[test]

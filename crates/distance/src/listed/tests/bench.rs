@@ -50,6 +50,8 @@ pub struct Bench {
     seed: u8,
     /// To the far peer's site.
     pub way: &'static [Hop],
+    /// To the far peer's own address, if that has been routed away from its site.
+    pub members_way: Option<&'static [Hop]>,
     pub gateway_answers: bool,
     pub member_answers: bool,
     /// Its node answers this one's each second, after this much more than the way takes.
@@ -105,6 +107,7 @@ impl Bench {
             luck: ChaCha8Rng::from_seed([seed; 32]),
             seed,
             way: &TRANSIT,
+            members_way: None,
             gateway_answers: false,
             member_answers: false,
             node_answers: None,
@@ -217,7 +220,8 @@ impl Bench {
             [198, 51, 100, host] => (&[], host == 1),
             [198, 51, 101, host] if self.way.is_empty() => (&[], host == 1 && self.gateway_answers),
             [198, 51, 101 | 103, 1] => (far_way, self.gateway_answers),
-            [198, 51, 101, host] => (far_way, self.member_answers && host == 2),
+            [198, 51, 101, 2] => (self.members_way.unwrap_or(far_way), self.member_answers),
+            [198, 51, 101, _] => (far_way, false),
             [198, 51, 102, host] => (&OTHER, host == 1),
             [.., router] => (
                 [&TRANSIT[..], &OTHER, self.way].into_iter().find(|it| it.iter().any(|it| it.0 == router))?,
@@ -228,7 +232,8 @@ impl Bench {
         let end = way.last().map_or((0, to, 0), |last| (100 + last.0, to, last.1));
         let is_knock =
             self.listed.roster.prefixes().iter().any(|it| !it.inlets.is_empty() && it.prefix.contains(&to));
-        let last_router = (is_knock && !answers).then(|| (end.0, address(end.0), end.2));
+        let last_router =
+            (is_knock && (!answers || to == in_site(1, 2))).then(|| (end.0, address(end.0), end.2));
         let forged = self.forges.filter(|_| is_knock && !answers).map(|from| (0, from, end.2));
         let hops = hops.chain(last_router).chain(forged);
         let reached = hops.chain(answers.then_some(end)).take_while(|it| !self.cut.contains(&it.0));

@@ -1,6 +1,7 @@
 //! Sites that move and hold a queue of what they save, so that their gateways seem to stay.
 
-use super::bench::{Bench, Hop, Shape};
+use super::bench::{Bench, Hop, Shape, TRANSIT};
+use crate::listed::watch::lot::watchers;
 use crate::listed::watch::word::{Left, Page, Parting, Shown, Word};
 use crate::listed::*;
 
@@ -168,5 +169,60 @@ fn a_finding_outlives_the_member_that_it_was_told_of() {
         }
         bench.seat(&[(0, 0), (2, 2), (3, 1), (4, 2), (5, 2), (6, 2)]);
         assert_eq!(bench.watch(2, |it| it.one_way(NodeId(3)).map(|it| it.as_millis())), [Some(5)]);
+    }
+}
+
+/// A watcher among 1,000, whose ward's address has just moved. Floods silence both routes from the fifth hop on, but for one
+/// router of the member's.
+fn watching_a_move_behind_floods(seed: u8) -> Bench {
+    const LISTED: [Hop; 17] = {
+        let (mut way, mut depth) = ([(8, 60); 17], 0);
+        while depth < 16 {
+            way[depth] = if depth < 5 { TRANSIT[depth] } else { (35 + depth as u8, 60) };
+            depth += 1;
+        }
+        way
+    };
+    const MOVED: [Hop; 9] = [(1, 0), (2, 0), (3, 0), (4, 1), (5, 1), (20, 5), (21, 5), (22, 5), (23, 5)];
+    let mut bench = Bench::new(Shape { has_anchors: true, has_others: true }, seed).with_inlet();
+    (bench.way, bench.gateway_answers, bench.member_answers) = (&LISTED, true, true);
+    bench.listed.pace.members = 1000;
+    bench.run(60);
+    bench.members_way = Some(&MOVED);
+    bench.flooded = &[5, 8, 20, 22, 23, 40, 41, 42, 43, 44, 45, 46, 47, 48, 49, 50, 108, 123];
+    let leak = Note::Leak { site: NodeId(1), is_last: false };
+    bench.listed.handle_note(bench.listed.now, fellow_of(&bench), &leak.encode());
+    bench
+}
+
+const LOT: Ipv4Addr = Ipv4Addr::new(203, 0, 113, 8);
+
+fn fellow_of(bench: &Bench) -> NodeId {
+    watchers(&bench.listed.roster, LOT).into_iter().find(|it| it.0 > 1).unwrap()
+}
+
+fn has_convicted(bench: &Bench) -> bool {
+    bench.said.iter().any(|page| page.contains(&Word::Astray(Parting::Above)))
+}
+
+#[test]
+fn a_watcher_that_hears_of_a_move_soon_finds_the_one_hop_that_floods_leave() {
+    for seed in 0..8 {
+        let mut bench = watching_a_move_behind_floods(seed);
+        bench.member_answers = false;
+        let page = Note::Watched(Page::all(LOT, vec![(NodeId(1), Word::Astray(Parting::Above))]));
+        bench.listed.handle_note(bench.listed.now, fellow_of(&bench), &page.encode());
+        bench.run(40);
+        assert!(has_convicted(&bench), "on seed {seed}");
+    }
+}
+
+/// Its next echo to the member is up to a minute away.
+#[test]
+fn a_watcher_needs_no_word_of_a_member_that_answers_sooner_than_its_site_can() {
+    for seed in 0..8 {
+        let mut bench = watching_a_move_behind_floods(seed);
+        bench.run(100);
+        assert!(has_convicted(&bench), "on seed {seed}");
     }
 }

@@ -135,6 +135,11 @@ impl Audit {
             && self.others.iter().all(|it| it.1.is_none())
     }
 
+    /// Whether no router has answered for either side, so that the hop shows nothing.
+    pub fn has_met_only_silence(&self) -> bool {
+        self.own.iter().all(Option::is_none) && !self.has_heard_a_control()
+    }
+
     pub fn has_heard_a_control(&self) -> bool {
         self.others.iter().any(|it| it.1.is_some())
     }

@@ -77,6 +77,8 @@ struct Open {
     probes: u32,
     /// This node has grounds of its own for it.
     is_keen: bool,
+    /// It compares the gateway of the member's subnet with the one that is watched.
+    is_of_gateway: bool,
     /// A control has expired about as far away as the gateway is.
     has_sound_control: bool,
     /// It has a lead at a higher hop, and waits only for that hop's errors. This is when it next may ask for one.
@@ -174,6 +176,10 @@ impl Site {
 }
 
 impl Ward {
+    fn is_gateways_turn_at(&self, level: Level) -> bool {
+        level == Level::Before && self.is_gateways_turn
+    }
+
     fn find_odd(&mut self) {
         if !std::mem::replace(&mut self.is_odd, true) {
             self.due[Level::Before as usize] = Instant::ZERO;
@@ -291,6 +297,8 @@ impl Listed {
             (
                 due.is_some() && may_wait(),
                 !(due.is_some() && is_keen),
+                // One audit of a gateway settles the matter for its whole subnet.
+                !(due.is_some() && ward.is_gateways_turn_at(level)),
                 due.unwrap_or(Instant::NEVER),
                 due.map(|_| Reverse(self.suspicion(duty, ward))),
                 ward.climb.is_none(),
@@ -334,19 +342,19 @@ impl Listed {
         let (duty, site) = (&self.watch.duties[nth], &self.watch.duties[nth].sites[site]);
         let (ward, last) = (&site.wards[ward], site.look.last()?);
         let (mut note, mut target) = (self.roster.site(id)?, self.roster.member(id)?.address);
-        let is_of_gateway = level == Level::Before && ward.is_gateways_turn;
+        let is_of_gateway = ward.is_gateways_turn_at(level);
         if is_of_gateway {
             target.set_ip(note.gateway?);
             let mut notes = site.wards.iter().filter_map(|it| self.roster.site(it.id));
             note = notes.find(|it| it.gateway == Some(site.key))?;
         }
         let gateway = note.gateway?;
-        let stride = self.stride(last);
+        let offsets = if duty.desk.lane.is_flooded(self.now) { 1 } else { self.stride(last) };
         let (first, is_due) = (self.first_compared(last), ward.due[level as usize] <= self.now);
         let depth = match (level, ward.astray) {
             (Level::Upper, Some(astray)) if astray.depth + 1 < last && is_due => astray.depth,
             (Level::Upper, _) if is_due => {
-                ward.climb.unwrap_or(first + self.rng.random_range(0..stride)).min(last - 2)
+                ward.climb.unwrap_or(first + self.rng.random_range(0..offsets)).min(last - 2)
             }
             // There the two routes have mostly parted, and the member's has yet to reach its host.
             (Level::Upper, _) if ward.screenings % 2 == 0 => {
@@ -448,12 +456,34 @@ impl Listed {
         self.review_words(nth);
     }
 
+    /// The route to the member's gateway has left the watched one's, and so has that to every other member of its subnet.
+    fn convict_subnet(&mut self, id: NodeId) {
+        let Some(((nth, site), ward)) = self.find_ward(id) else { return };
+        let (roster, wards) = (self.roster.clone(), &mut self.watch.duties[nth].sites[site].wards);
+        let gateway = |id| roster.site(id).and_then(|it| it.gateway);
+        let (astray, mut convicted) = (wards[ward].astray, Vec::new());
+        for ward in wards.iter_mut().filter(|it| it.id != id && gateway(it.id) == gateway(id)) {
+            // A member that has been found astray on its own account must not be cleared along with its subnet.
+            if ward.is_gateways_turn || ward.astray.is_none_or(|it| it.parting < Parting::Above) {
+                (ward.astray, ward.is_gateways_turn) = (astray, true);
+                ward.due[Level::Before as usize] = self.now + AGAIN;
+                convicted.push(ward.id);
+            }
+        }
+        convicted.into_iter().for_each(|id| self.count_accusers(id));
+        self.review_words(nth);
+    }
+
     /// Frees the desk, and sets the member's next turn at it.
     fn end_audit(&mut self, level: Level, at: (usize, usize), id: NodeId, end: Option<(Ttl, Ruling, bool)>) {
-        let (now, members) = (self.now, self.pace.members as f64);
-        let gap = GAPS[usize::from(!self.pace.is_small())].mul_f64(self.rng.random_range(0.5..1.5));
+        let (now, members, is_small) = (self.now, self.pace.members as f64, self.pace.is_small());
+        let gap = GAPS[usize::from(!is_small)].mul_f64(self.rng.random_range(0.5..1.5));
         let desk = self.desk(level, at);
-        let probes = desk.open.extract_if(.., |it| it.member == id).next().map_or(1, |open| open.probes);
+        let open = desk.open.extract_if(.., |it| it.member == id).next();
+        // Floods can silence both routes at all hops but one. Routers that answer nothing may be asked more, so such an
+        // audit is paid for as one probe, and the next is at the very next hop.
+        let is_blind = !is_small && open.as_ref().is_some_and(|it| it.audit.has_met_only_silence());
+        let probes = open.filter(|_| !is_blind).map_or(1, |open| open.probes);
         // What a finding cost is not owed, so that it keeps no other audit waiting. No colluder can make it cheap.
         let owed = if matches!(end, Some((_, Ruling::Astray { .. }, _))) { 2 } else { probes };
         // In a tiny venue every member is watched by all, and the higher hops are short of errors.
@@ -463,7 +493,7 @@ impl Listed {
         });
         let Some(((nth, site), ward)) = self.find_ward(id) else { return };
         let last = self.watch.duties[nth].sites[site].look.last().unwrap_or_default();
-        let stride = self.stride(last);
+        let stride = if is_blind { 1 } else { self.stride(last) };
         let rarity = self.rarity(self.watch.duties[nth].sites[site].key);
         let is_half_found = self.is_half_found(&self.watch.duties[nth].sites[site].wards[ward]);
         let duty = &self.watch.duties[nth];

@@ -2,7 +2,7 @@
 
 use evencast_types::{Instant, NodeId};
 
-use super::{AGAIN, Astray, Ward};
+use super::{AGAIN, Astray, FIRST_COMPARED, Ward};
 use crate::Micros;
 use crate::listed::Listed;
 use crate::listed::scouts::NEWS;
@@ -67,8 +67,16 @@ impl Listed {
         let Some(((nth, site), ward)) = self.find_ward(id) else { return };
         let site = &mut self.watch.duties[nth].sites[site];
         let Some(gateway) = site.look.gateway.get() else { return };
-        let ward = &mut site.wards[ward];
-        if heard.is_none_or(|it| it.rtt > gateway + NEWS * 2 + self.census.widest(gateway)) {
+        let (ward, slack) = (&mut site.wards[ward], NEWS * 2 + self.census.widest(gateway));
+        // No host answers sooner than its site can, and a large venue takes minutes to screen its higher hops unprompted.
+        let soonest = self.places[&site.key].standing.credit.map(|credit| credit.min(gateway));
+        let is_near = !self.pace.is_small() && heard.zip(soonest).is_some_and(|it| it.0.rtt + slack < it.1);
+        if is_near && !ward.is_odd {
+            ward.suspect();
+            // An audit that has yet to climb, and that no watcher has asked for, would be called off.
+            ward.climb = Some(FIRST_COMPARED);
+        }
+        if is_near || heard.is_none_or(|it| it.rtt > gateway + slack) {
             ward.find_odd();
         }
         ward.is_far = heard.is_some_and(|it| it.rtt > gateway + FAR + self.census.widest(gateway));

@@ -31,12 +31,14 @@ impl Listed {
                 return None;
             };
             let site = self.peers[member.index()].place?;
-            if level == Level::Last {
+            // In a large venue, a flood and false reports can keep a member waiting for minutes at its own router.
+            if level == Level::Last || (level == Level::Before && !self.pace.is_small()) {
                 let echo = Query::echo(*self.roster.member(member)?.address.ip());
                 self.send(echo, Task::Watch(Errand { site, job: Job::Member(member) }));
             }
             let ((nth, index), ward) = self.find_ward(member)?;
-            let is_keen = self.is_keen_on(&self.watch.duties[nth].sites[index].wards[ward]);
+            let ward = &self.watch.duties[nth].sites[index].wards[ward];
+            let (is_keen, is_of_gateway) = (self.is_keen_on(ward), ward.is_gateways_turn_at(level));
             let desk = self.desk(level, at);
             desk.serial = desk.serial.wrapping_add(1);
             desk.open.push(Open {
@@ -47,6 +49,7 @@ impl Listed {
                 before: desk.lane.silences,
                 probes: 0,
                 is_keen,
+                is_of_gateway,
                 has_sound_control: false,
                 aside: None,
             });
@@ -121,7 +124,7 @@ impl Listed {
         if open.aside.is_some() && !open.audit.is_for_member(query) {
             open.aside = Some(now + ERRORS.1 * sharers as u32);
         }
-        match level == Level::Before && open.is_keen() && desk.lane.is_flooded(now) {
+        match level == Level::Before && open.is_keen() && (desk.lane.is_flooded(now) || open.is_of_gateway) {
             true => desk.lane.take_in_haste(now, crew, jitter),
             false => desk.lane.take(now, crew, jitter),
         }
@@ -194,7 +197,7 @@ impl Listed {
         };
         let (member, depth, parting, has_pressed) =
             (open.member, open.audit.depth, open.audit.parting, open.audit.is_pressing());
-        let is_hushed = open.audit.has_shown_silence();
+        let (is_hushed, is_of_gateway) = (open.audit.has_shown_silence(), open.is_of_gateway);
         if has_leaked && level == Level::Last && desk.lane.count_leak(now) {
             self.tell_fellows(at.0, Note::Leak { site: member, is_last: true });
         }
@@ -206,6 +209,9 @@ impl Listed {
         if let Some((ruling, is_over)) = ruling {
             let ruling = self.weigh_split(member, depth, ruling);
             self.take_ruling(member, level, (depth, parting), ruling);
+            if is_of_gateway && matches!(ruling, Ruling::Astray { .. }) {
+                self.convict_subnet(member);
+            }
             // A proof adds nothing to what most watchers have found.
             let is_upheld = matches!(ruling, Ruling::Astray { .. })
                 && self.peers[member.index()].told_astray >= Some(parting);
