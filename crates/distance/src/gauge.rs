@@ -198,13 +198,18 @@ impl Gauge {
         self.late_run() >= RUN_TO_REPEAT || self.run >= TO_SEE_ALL_BRANCHES
     }
 
+    /// For a surveyed route, where a fall can still pass for a branch. That is the open bug 206.6.
     pub fn sample(&mut self, rtt: Micros, census: &Census) -> Shift {
-        self.sample_repeated(rtt, 0, census)
+        self.weigh(rtt, 0, census, false)
     }
 
     /// A fall counts at once. A rise counts once it recurs, if no branch explains it, or once it has lasted. The latest
     /// `repeats` samples, this one among them, are of the flow that gave the floor.
     pub fn sample_repeated(&mut self, rtt: Micros, repeats: u8, census: &Census) -> Shift {
+        self.weigh(rtt, repeats, census, true)
+    }
+
+    fn weigh(&mut self, rtt: Micros, repeats: u8, census: &Census, doubts_falls: bool) -> Shift {
         let (old, slack, is_sounded) = (self.floor, self.slack(census), self.is_sounded(census, 2));
         self.recent.rotate_right(1);
         (self.recent[0], self.latest, self.samples) = (rtt, rtt, self.samples.saturating_add(1));
@@ -234,23 +239,27 @@ impl Gauge {
         }
         (self.floor, self.run) = (old.min(rtt), 0);
         self.agreeing = if has_fallen { 1 } else { self.agreeing.saturating_add(1) };
-        self.find_branches(census, old);
+        self.find_branches(census, old, doubts_falls);
         Shift::None
     }
 
     /// A slower sample has met a branch if it recurs, or if branches are known to add as much. With two each way, the
     /// slowest level is twice as far up as the commonest.
-    fn find_branches(&mut self, census: &Census, old_floor: Micros) {
+    fn find_branches(&mut self, census: &Census, old_floor: Micros, doubts_falls: bool) {
         let (floor, recent) = (self.floor, self.recent());
         // A level that has not been met since the floor first was may as well be a route that has shortened.
         let since_floor = recent.iter().rposition(|&it| it <= floor + Micros::NOISE).unwrap_or(0);
         let is_current = |level: Micros| recent[..since_floor].iter().any(|&it| level::is_alike(it, level));
-        let level = level::all(recent, floor).filter(|&it| is_current(it)).max().map(|it| it - floor);
+        let level = level::all(recent, floor)
+            .filter(|&it| !doubts_falls || is_current(it))
+            .max()
+            .map(|it| it - floor);
         let most = census.widest(floor).max(level.unwrap_or_default() * 2) + Micros::NOISE;
         let gaps = recent.iter().map(|&it| it - floor).filter(|&it| it > Micros::NOISE && it <= most);
         // The width may be an earlier route's, whose floor was on another branch.
         let is_met = recent.iter().any(|&it| (it - old_floor - self.width).abs() <= Micros::NOISE);
-        let fall = Some(old_floor - floor).filter(|&it| it <= most && is_met).unwrap_or_default();
+        let fall =
+            Some(old_floor - floor).filter(|&it| !doubts_falls || (it <= most && is_met)).unwrap_or_default();
         let known = if self.is_uneven() { self.width + fall } else { Micros::ZERO };
         let is_forgotten = recent.len() == KEPT && gaps.clone().next().is_none();
         self.width = if is_forgotten { Micros::ZERO } else { gaps.fold(known, Micros::max) };
@@ -322,22 +331,34 @@ mod tests {
         assert_eq!(census.widest(Micros(ROUTE)), Micros::ZERO);
     }
 
-    /// Until the census has found a node's routes even, no fall is taken for a new route at once.
+    /// The widest branch that three routes show, each of which has such a `branch` and then loses two thirds of its length.
+    fn widest_after_falls(branch: i32, sample: fn(&mut Gauge, Micros, &Census) -> Shift) -> Micros {
+        let mut census = Census::default();
+        for _ in 0..3 {
+            let mut gauge = Gauge::new(Micros(3 * ROUTE));
+            for route in [3 * ROUTE, ROUTE] {
+                for rtt in [0, branch].repeat(3).into_iter().map(|it| Micros(route + it)) {
+                    let (before, shift) = (gauge, sample(&mut gauge, rtt, &census));
+                    census.count(&before, rtt, shift, &gauge);
+                }
+            }
+        }
+        census.widest(Micros(3 * ROUTE))
+    }
+
     #[test]
     fn routes_that_have_shortened_show_no_branch() {
         for branch in [0, 2000] {
-            let mut census = Census::default();
-            for _ in 0..3 {
-                let mut gauge = Gauge::new(Micros(3 * ROUTE));
-                for route in [3 * ROUTE, ROUTE] {
-                    for rtt in [0, branch].repeat(3).into_iter().map(|it| Micros(route + it)) {
-                        let (before, shift) = (gauge, gauge.sample(rtt, &census));
-                        census.count(&before, rtt, shift, &gauge);
-                    }
-                }
-            }
-            assert_eq!(census.widest(Micros(3 * ROUTE)).max(Micros(branch)), Micros(branch));
+            let widest =
+                widest_after_falls(branch, |gauge, rtt, census| gauge.sample_repeated(rtt, 0, census));
+            assert!(widest <= Micros(branch), "{widest:?}");
         }
+    }
+
+    #[test]
+    #[should_panic(expected = "open bug 206.6")]
+    fn surveyed_routes_that_have_shortened_show_no_branch() {
+        assert!(widest_after_falls(2000, Gauge::sample) <= Micros(2000), "open bug 206.6");
     }
 
     #[test]
