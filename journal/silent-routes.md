@@ -29,7 +29,7 @@ No honest pair was over 0.1 ms late in those runs. The size of the gain is uncha
 **What is left.** The budget is for each lot, so lots that move behind one router add up there, and that grows with the venue. Watchers of different lots do not hear each other. Nor can one budget serve: a finding needs sixteen answers, so 1,200 probes a second through a flood that leaks 1% find at most 22 sites in 30 s. [Sharing one was tried](bugs/5.12-probes-under-attack.md#the-storm-traced), and a move then paid for over 70 s. A venue of under 40 does not surge.
 
 ## Among 1,000
-These are single runs on a new seed, with `--warm-up 40 --seconds 40 --seed 20101`. The sites move after 1 s, and the table gives the last second that paid. Each run of 1,000 took 20 minutes or so on a loaded machine, so only four forms were run. That of `hop-left-in-silence` among 1,000 had [the quicker audit](bugs/83.22-second-subnet-moves-unseen.md#with-no-anchor), which was later taken back.
+These are single runs on a new seed, with `--warm-up 40 --seconds 40 --seed 20101`. The sites move after 1 s, and the table gives the last second that paid. Each run of 1,000 took 20 minutes or so on a loaded machine, so only four forms were run. That of `hop-left-in-silence` among 1,000 had [the quicker audit](bugs/83.22-second-subnet-moves-unseen.md#with-no-anchor), which was taken back for a while.
 
 | Form | 200 nodes | 1,000 nodes | Most probes a second, at a flooded router and at any other |
 |---|---|---|---|

@@ -15,7 +15,7 @@ A log of every finding showed `floating-address` convicted after 202 s, while th
 - Nothing made it a suspect for the first 95 s. It answered far too soon for its site, but only a late answer counted as odd. And watchers echoed a member only when they audited its last router. No such audit of it ended for two minutes, most likely because suspects went first.
 
 ## The fix
-All three parts apply only to venues of 200 or more. Smaller ones try every hop already.
+All its parts apply only to venues of 200 or more. Smaller ones try every hop already.
 
 | Build, on the test's seed | First honest accuser | Convicted after |
 |---|---|---|
@@ -23,11 +23,12 @@ All three parts apply only to venues of 200 or more. Smaller ones try every hop 
 | After an audit that met only silence, the next is at the very next hop, and it is paid for as one probe | 115 s | 168 s |
 | A member that answers sooner than its site can is a suspect | 105 s | Stopped at 115 s |
 | A member is also echoed with each audit of the hop before | 85 s | Stopped at 130 s |
+| Such a suspect's climb is not called off when another audit ends. Kept | 75 s | 160 s |
 
-Those two did little at first, because the end of any other audit called off a climb that no other watcher had asked for. Such a climb now stays.
+So the first part gives nearly all of the gain. The others work on the test bench, but in this run no watcher climbed before the first accusation, and I did not find out why.
 
 **Cost.** Routers that answer nothing can get three times as many audits of higher hops. That is at most 1,440 probes a second from the whole venue, spread over all such routers, at any size.
 
-**What is left.** A liar that never answers too soon gains only the first part. A moved address still pays until it is found, which is [5.7](5.7-other-lies.md).
+**What is left.** The test has 40 s to spare on its seed, and no other seed was run. A moved address still pays until it is found, which is [5.7](5.7-other-lies.md).
 
-**Tests.** `a_watcher_that_hears_of_a_move_soon_finds_the_one_hop_that_floods_leave` fails without the first part, and `a_watcher_needs_no_word_of_a_member_that_answers_sooner_than_its_site_can` without the second. Each takes under a second. Only the venue of every form holds the third. 06d24620 is back.
+**Tests.** `a_watcher_that_hears_of_a_move_soon_finds_the_one_hop_that_floods_leave` fails without the first part, and `a_watcher_needs_no_word_of_a_member_that_answers_sooner_than_its_site_can` without the second. Each takes under a second. No test holds the other two. 06d24620 is back.

@@ -8,4 +8,4 @@
 
 **Fix.** A credit is judged against the host that has the registered address. Leads and gains come from reads, and are as they were.
 
-**Test.** `a_victims_address_is_judged_by_the_route_to_the_victim`.
+**Test.** `a_victims_address_is_judged_by_the_route_to_the_victim`, which was not run without the fix.

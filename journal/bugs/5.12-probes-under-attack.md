@@ -77,7 +77,7 @@ We tried it all the same, in 0af70a64. A watcher took its own silent lots for a 
 That still missed the budget, since a watcher with one silent lot must take it for the only one. An early read is worse than probes at a router that is already flooded, so it was not kept.
 
 ### A surge in step with the lot
-Until a watcher has had a leak of its own, the front of a line now gets a sixteenth of the surge for each site of its lot. Those 240 nodes then sent the router **2,805** probes a second, against 17,400, and all said `fair` after 30 s. Lots of sixteen sites or more are as they were. `word_of_a_leak_gives_a_line_no_more_probes_than_its_sites_can_use` holds it.
+Until a watcher has had a leak of its own, the front of a line now gets a sixteenth of the surge for each site of its lot. Those 240 nodes then sent the router **2,805** probes a second, against 17,400, and all said `fair` after 30 s. Lots of sixteen sites or more are as they were. `word_of_a_leak_gives_a_line_no_more_probes_than_its_sites_can_use` holds it, but was not run without it.
 That is still over the budget, it still grows with the number of colluders' sites, and a later move surges as before. Even the ordinary looks grow so: 600 sites with 31 watchers each, every 5 s, come to 3,700 a second (calculated).
 
 ### The 350 of an unflooded router
