@@ -22,5 +22,5 @@ The commits between 44c44f3 and **6bcc127** were joined into that one, so some i
 | The daemon | [daemon](daemon.md), [the-host-is-not-as-assumed](the-host-is-not-as-assumed.md), [a-neighbour-as-gateway](a-neighbour-as-gateway.md), [testing-the-first-fixes](testing-the-first-fixes.md), [ordinary-hosts](ordinary-hosts.md), [reports-from-elsewhere](reports-from-elsewhere.md), [seeing-fairness](seeing-fairness.md), [verdicts](verdicts.md), [one-claim](one-claim.md), [the-demo](the-demo.md), [placing-a-fault](placing-a-fault.md) |
 | Clients | [a-library-for-browsers](a-library-for-browsers.md), [one-set-of-scenarios](one-set-of-scenarios.md), [testing-the-clients-fixes](testing-the-clients-fixes.md), [retries-and-refusals](retries-and-refusals.md), [a-retry-names-its-node](a-retry-names-its-node.md), [saved-cursors](saved-cursors.md), [positions](positions.md), [doubting-the-unlinked](doubting-the-unlinked.md), [brief-cursors](brief-cursors.md), [understudy](understudy.md), [twelve-records](twelve-records.md), [records-with-cut-clients](records-with-cut-clients.md), [records-through-removals](records-through-removals.md), [steady-clocks](steady-clocks.md), [resuming-the-command](resuming-the-command.md), [exact-ways-to-resume](exact-ways-to-resume.md), [clients-second-reading](clients-second-reading.md), [the-race](the-race.md), [order-book](order-book.md), [starting-an-engine-late](starting-an-engine-late.md), [terms-of-an-order](terms-of-an-order.md), [stale-orders](stale-orders.md), [writers](writers.md), [one-outcome](one-outcome.md), [copies-of-an-order](copies-of-an-order.md), [notice-of-a-firm](notice-of-a-firm.md), [no-guessed-firms](no-guessed-firms.md), [shares-of-a-node](shares-of-a-node.md), [withholding-a-copy](withholding-a-copy.md), [bookmarks](bookmarks.md), [bounded-cursors](bounded-cursors.md), [orders-across-nodes](orders-across-nodes.md), [choosing-an-endpoint](choosing-an-endpoint.md), [signals-in-python](signals-in-python.md) |
 | Operations | [tokens-and-tls](tokens-and-tls.md), [dashboard](dashboard.md), [archive](archive.md), [testing-the-operators-tools](testing-the-operators-tools.md), [testing-hosts-as-operators-have-them](testing-hosts-as-operators-have-them.md), [testing-the-operators-fixes](testing-the-operators-fixes.md) |
-| The test network | [network-model](network-model.md), [built-in-map](built-in-map.md), [routed-profile](routed-profile.md), [colluders](colluders.md), [measures](measures.md), [measuring-recovery](measuring-recovery.md), [scenarios](scenarios.md), [simulator](simulator.md), [simulator-cost](simulator-cost.md), [lab](lab.md), [machines](machines.md), [machines-with-the-tape](machines-with-the-tape.md), [a-cheaper-lab](a-cheaper-lab.md), [crowded-starts](crowded-starts.md), [thousands-of-daemons](thousands-of-daemons.md), [a-thousand-after-the-stalls](a-thousand-after-the-stalls.md), [leads-across-a-cut](leads-across-a-cut.md) |
+| The test network | [network-model](network-model.md), [built-in-map](built-in-map.md), [routed-profile](routed-profile.md), [colluders](colluders.md), [measures](measures.md), [checking-writers](checking-writers.md), [measuring-recovery](measuring-recovery.md), [scenarios](scenarios.md), [simulator](simulator.md), [simulator-cost](simulator-cost.md), [lab](lab.md), [machines](machines.md), [machines-with-the-tape](machines-with-the-tape.md), [a-cheaper-lab](a-cheaper-lab.md), [crowded-starts](crowded-starts.md), [thousands-of-daemons](thousands-of-daemons.md), [a-thousand-after-the-stalls](a-thousand-after-the-stalls.md), [leads-across-a-cut](leads-across-a-cut.md) |
 | The documents | [the-manual](the-manual.md), [undoing-what-was-eased](undoing-what-was-eased.md), [structure](structure.md), [splitting-proto](splitting-proto.md) |

@@ -8,7 +8,7 @@ import threading
 import time
 
 import rig
-from rig import Link, ec, kill, need, new_id, ready, say, start, status, stop, until
+from rig import Link, apart, block, ec, kill, need, new_id, ready, say, start, status, stop, until
 from stage import open_venue
 
 NEW, NODES = rig.BINARY, range(1, 8)
@@ -59,18 +59,16 @@ def tape(n, end):
 
 
 def case_rolling_upgrade_under_load():
-    """One node goes back to the old release on the way. After the switch, every node is killed at once."""
+    """One node goes back on the way, one of each release is cut off, and at last all are killed at once."""
     need(old := os.environ.get("OLD"), "OLD")
     rig.BINARY = old
     open_venue(len(NODES))
     traders = [Trader(n) for n in NODES]
-    for program, n in [(NEW, 1), (NEW, 2), (old, 1), *((NEW, n) for n in (3, 4, 5, 6, 7, 1))]:
+    for program, n in [(NEW, 1), (NEW, 2), (old, 1), (NEW, 3), (NEW, 4)]:
         run_as(program, n)
-    switch = status(1)["tape"]["next"] + 200
-    ec("venue", "propose", "wire", 5, "--at-block", switch)
-    ec("venue", "sign", "--key", "venue.toml.key"), ec("venue", "submit", "--config", "1.toml")
-    assert until(lambda: status(1)["tape"]["next"] > switch + 200, 60), status(1)
-    run_as(NEW, 2)
+    block(apart([2, 7], [1, 3, 4, 5, 6])), time.sleep(6), block(), time.sleep(8)
+    for n in (5, 6, 7, 1, 2):
+        run_as(NEW, n)
     times = sorted(it for trader in traders for it in list(trader.confirmed.values()))
     longest = max(later - sooner for sooner, later in zip(times, times[1:], strict=False))
     say(f"{len(times)} orders were confirmed, with pauses of up to {longest:.1f} s")
