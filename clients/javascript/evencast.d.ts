@@ -91,7 +91,10 @@ export interface Order extends Omit<TapeOrder, "time_ns" | "late" | "void" | "fi
   expired?: true;
 }
 
-/** News of a publisher's orders that are numbered from `from` up to `to`. */
+/**
+ * News of a publisher's orders that are numbered from `from` up to `to`. A `gap` can cover orders that you have read
+ * unconfirmed. Only the tape says whether those count.
+ */
 export interface Stretch {
   type: "abandoned" | "superseded" | "gap";
   publisher: number;

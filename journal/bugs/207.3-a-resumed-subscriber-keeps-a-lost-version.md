@@ -6,6 +6,6 @@ A tester, a model, found it on real daemons at 8faa7a69, in 8 of 8 runs.
 
 **Cause.** A cursor named only its last batch. If the chain had jumped over that, or had a gap after it, nothing compared the orders before.
 
-**Fix.** A cursor keeps the hash of each unconfirmed batch. After such an abandonment it subscribes again with the last that is left. Before a gap it withdraws what is unconfirmed. The Rust and Python libraries do so, and a node does it for bookmarks, which the JavaScript library uses. See [doubting the unlinked](../doubting-the-unlinked.md).
+**Fix.** A cursor keeps the hash of each unconfirmed batch. After such an abandonment it subscribes again with the last that is left. It widens a gap over what is unconfirmed before it. The Rust and Python libraries do so, and a node does it for bookmarks, which the JavaScript library uses. See [doubting the unlinked](../doubting-the-unlinked.md).
 
 **Tests.** `a_node_is_made_to_compare_the_orders_that_its_abandonment_leaves` and `a_gap_takes_the_unconfirmed_orders_before_it_along` in both libraries, and a case in `tests/cases/versions.py`.

@@ -48,6 +48,8 @@ def read(subscriber, seconds):
             events.append(("order", it.publisher, it.sequence, None, it.data))
         elif isinstance(it, evencast.Abandoned):
             events.append(("abandoned", it.publisher, it.start, it.end))
+        elif isinstance(it, evencast.Gap):
+            events.append(("gap", it.publisher, it.start, it.end))
     return events
 
 
@@ -89,11 +91,11 @@ def case_lost_version_stays_before_a_gap():
     open_venue(4, small=range(5))
     number, since = give_first_version()
     stayer = evencast.Subscriber(f"unix:{NEAR}.sock", start="beginning")
-    need(b"buy 10" in standing(events := read(stayer, 1)), "the first version")
+    need(b"buy 10" in standing(read(stayer, 1)), "the first version")
     stop(NEAR), kill(PUBLISHER), sign_second_version(since), block(), start(PUBLISHER)
     need(ready(PUBLISHER), "the publisher's start")
     for _ in range(110):
         [confirm(PUBLISHER, os.urandom(4000)) for _ in range(5)], time.sleep(0.6)
     start(NEAR), need(ready(NEAR, limit=60) and confirm(NEAR, b"last"), "the return")
-    assert b"buy 10" not in standing(events + read(stayer, 10))
+    assert any(it[:2] == ("gap", PUBLISHER) and it[2] <= number < it[3] for it in read(stayer, 10))
     assert b"buy 10" not in standing(replay(NEAR, PUBLISHER, {PUBLISHER: number}))

@@ -241,11 +241,11 @@ def resumed_with_three_batches() -> Cursor:
     return cursor
 
 
-@pytest.mark.parametrize(("told", "start", "last"), [(14, 14, 13), (15, 14, 13), (13, 12, None)])
+@pytest.mark.parametrize(("told", "start", "last"), [(14, 14, 13), (15, 14, 13)])
 def test_a_node_is_made_to_compare_the_orders_that_its_abandonment_leaves(told, start, last) -> None:
     cursor = resumed_with_three_batches()
     assert cursor.widen(Abandoned(7, 12, 16)) is None
-    assert cursor.widen(Abandoned(7, told, 16)) == Abandoned(7, start, 16)
+    assert cursor.widen(Abandoned(7, told, 16)) == (Abandoned(7, start, 16), None)
     cursor.admit(Abandoned(7, start, 16))
     sequence, batch = cursor.begin_subscription()[7]
     assert (sequence if batch else None) == last
@@ -259,6 +259,13 @@ def test_a_node_that_has_shown_a_later_order_has_compared_them() -> None:
 
 def test_a_gap_takes_the_unconfirmed_orders_before_it_along() -> None:
     cursor = resumed_with_three_batches()
-    assert cursor.doubt(Gap(7, 16, 90)) == Abandoned(7, 12, 16)
+    assert cursor.widen_gap(Gap(7, 16, 90)) == Gap(7, 12, 90)
     cursor.confirm({7: 16})
-    assert cursor.doubt(Gap(7, 16, 90)) is None
+    assert cursor.widen_gap(Gap(7, 16, 90)) == Gap(7, 16, 90)
+
+
+def test_orders_that_no_hash_covers_get_a_gap_and_are_not_abandoned() -> None:
+    saved = resumed_with_three_batches().save()
+    del saved["memory"]["7"]["earlier"]
+    (cursor := Cursor(saved)).begin_subscription()
+    assert cursor.widen(Abandoned(7, 14, 16)) == (Abandoned(7, 14, 16), Gap(7, 12, 14))

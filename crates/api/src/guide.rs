@@ -45,16 +45,12 @@ impl Guide {
         self.is_marked = false;
         match message {
             Message::Event(Event::Abandoned { publisher, from, to }) => {
-                let from = self.cursor.widen(publisher, from);
-                self.withdraw(publisher, from..to, send)?
+                let (from, gap) = self.cursor.widen(publisher, from);
+                self.withdraw(publisher, from..to, &mut send)?;
+                self.tell(gap, send);
             }
             Message::Event(Event::Gap { publisher, from, to }) => {
-                let parts = self.cursor.divide_gap(publisher, from, to);
-                let has_withdrawn = parts.len() > 1;
-                self.tell(parts, &mut send);
-                if has_withdrawn {
-                    self.tell_orphans(send);
-                }
+                self.tell([self.cursor.widen_gap(publisher, from, to)], send)
             }
             Message::Event(event) => self.tell([event], send),
             Message::Final { cursor } => self.cursor.confirm(&cursor),

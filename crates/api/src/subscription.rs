@@ -314,7 +314,7 @@ impl Subscription {
         // The publisher of the record in hand, if the subscriber's last order had yet to be compared.
         let unchecked = Cell::new(None);
         let mut emit = |wire: &mut Wire, event| {
-            // A cursor withdraws the orders before a gap, unless it knows them to be final.
+            // A cursor widens a gap over the orders before it, unless it knows them to be final.
             if let Event::Gap { publisher, from, .. } = event
                 && unchecked.get() != Some(publisher)
             {

@@ -231,7 +231,8 @@ pub enum Event {
     Order(Order),
     /// The replay is over: later orders are handed over as they arrive.
     Live,
-    /// The publisher's orders numbered `from..to`, if it had any, are past retention.
+    /// The publisher's orders numbered `from..to`, if it had any, are past retention. It can cover orders that you have read
+    /// unconfirmed. Only the tape says whether those count.
     Gap {
         publisher: NodeId,
         from: u64,

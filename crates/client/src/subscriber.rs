@@ -114,11 +114,11 @@ impl Subscriber {
             };
             match heard {
                 Ok(Message::Event(Event::Abandoned { publisher, from, to })) => {
-                    let from = self.cursor.widen(publisher, from);
-                    return self.withdraw(publisher, from..to);
+                    let (from, gap) = self.cursor.widen(publisher, from);
+                    return self.withdraw(publisher, from..to, gap);
                 }
                 Ok(Message::Event(Event::Gap { publisher, from, to })) => {
-                    return Ok(self.queue(self.cursor.divide_gap(publisher, from, to)));
+                    return Ok(self.queue(vec![self.cursor.widen_gap(publisher, from, to)]));
                 }
                 Ok(Message::Event(mut event)) => {
                     if matches!(event, Event::Live) {
@@ -153,7 +153,7 @@ impl Subscriber {
                     let fitness = connection.fitness();
                     self.connection = None;
                     if !numbers.is_empty() {
-                        return self.withdraw(publisher, numbers);
+                        return self.withdraw(publisher, numbers, None);
                     }
                     // The node has the false one, until it reads that block.
                     let detail = error.to_string();
@@ -170,17 +170,24 @@ impl Subscriber {
         self.endpoints.leave(error).map(|()| Event::Disconnected { detail })
     }
 
-    fn withdraw(&mut self, publisher: NodeId, numbers: Range<u64>) -> Result<Event, Error> {
+    fn withdraw(
+        &mut self,
+        publisher: NodeId,
+        numbers: Range<u64>,
+        gap: Option<Event>,
+    ) -> Result<Event, Error> {
         if !self.cursor.can_undo(publisher, numbers.start) {
             self.connection = None;
             return Err(Error::Closed(CloseReason::Diverged { publisher }));
         }
-        Ok(self.queue(self.cursor.divide(publisher, numbers.start, numbers.end)))
+        let mut parts = self.cursor.divide(publisher, numbers.start, numbers.end);
+        parts.extend(gap);
+        self.may_have_orphans = true;
+        Ok(self.queue(parts))
     }
 
     /// Returns the first of them.
     fn queue(&mut self, parts: Vec<Event>) -> Event {
-        self.may_have_orphans |= !matches!(parts[..], [Event::Gap { .. }]);
         self.queued = parts.into_iter();
         self.next_queued().expect("there is at least one part")
     }

@@ -13,7 +13,7 @@ from ._recent import MARK_BYTES, MAX_UNCONFIRMED, Recent, Stretch, mark, split
 _VERSION = 1
 _MAX_JUMPS = 16
 _NO_ORDER = (0, None)
-# Seconds of the busiest publisher's batches. Orders before those are withdrawn, if nothing else links them.
+# Seconds of the busiest publisher's batches. A gap covers those before, if nothing else links them.
 _MOST_BATCHES = 4096
 _BATCH = struct.Struct(">Q16s")
 
@@ -124,9 +124,9 @@ class Cursor:
         self._told = dict(self.last)
         return self._told
 
-    def widen(self, lost: Abandoned) -> Abandoned | None:
+    def widen(self, lost: Abandoned) -> tuple[Abandoned, Gap | None] | None:
         """None, unless the node cannot have compared the orders before these. A new subscription must
-        then have it do so, and those that no kept hash covers are withdrawn too."""
+        then have it do so. The gap, which is told second, is over those that no kept hash covers."""
         publisher, start, last = lost.publisher, lost.start, self.last.get(lost.publisher)
         if last is not self._told.get(publisher) or start >= self.positions.get(publisher, 0):
             return None
@@ -135,16 +135,19 @@ class Cursor:
         kept = [
             it + 1 for it, batch in (*self._earlier[publisher], last or _NO_ORDER) if batch and it < start
         ]
-        linked = max([*kept, self.confirmed[publisher]])
+        if not kept:
+            return lost, self.widen_gap(Gap(publisher, start, start))
+        # The next batch lies across the abandonment's start, so it is not of the chain.
+        linked = max(*kept, self.confirmed[publisher])
         is_lost = self._has_unconfirmed(publisher, linked, start) and self.can_undo(publisher, linked)
-        return Abandoned(publisher, linked, lost.end) if is_lost else lost
+        return Abandoned(publisher, linked, lost.end) if is_lost else lost, None
 
-    def doubt(self, gap: Gap) -> Abandoned | None:
-        """The unconfirmed orders just before a gap, which nothing will link to the chain."""
-        publisher = gap.publisher
-        if self._has_unconfirmed(publisher, 0, gap.start) and self.can_undo(publisher, 0):
-            return Abandoned(publisher, self.confirmed[publisher], gap.start)
-        return None
+    def widen_gap(self, gap: Gap) -> Gap:
+        """Nothing will link the unconfirmed orders just before a gap to the chain, so it covers them too.
+        They are not abandoned, since the tape may well have them."""
+        if self._has_unconfirmed(gap.publisher, 0, gap.start):
+            return Gap(gap.publisher, self.confirmed[gap.publisher], gap.end)
+        return gap
 
     def _has_unconfirmed(self, publisher: int, start: int, end: int) -> bool:
         """Whether an order from `start` up to `end` has been shown, and is not known to be on the tape."""

@@ -80,7 +80,10 @@ class Live:
 
 @dataclass(frozen=True)
 class Gap:
-    """You may lack the publisher's orders numbered from `start` up to `end`, as when past retention."""
+    """You may lack the publisher's orders numbered from `start` up to `end`, as when past retention.
+
+    It can cover orders that you have read unconfirmed. Only the tape says whether those count.
+    """
 
     publisher: int
     start: int

@@ -47,7 +47,7 @@ class Subscriber:
         self._nodes = Nodes(Target(endpoint, credential, silence_limit_s, ca_file))
         self._is_closed = self._is_receiving = self._wants_time = False
         # The events that the cursor has made of the node's `Abandoned`.
-        self._withdrawals, self._may_have_orphans = deque[Abandoned | Superseded](), True
+        self._withdrawals, self._may_have_orphans = deque[Abandoned | Superseded | Gap](), True
         self._now_ns, began_ns = SteadyClock().now_ns, time.monotonic_ns()
         self._link: Connection | None
         self._link, self._cursor.positions = self._nodes.connect(
@@ -152,13 +152,8 @@ class Subscriber:
                 elif isinstance(event, Abandoned):
                     if widened := self._cursor.widen(event):
                         self._disconnect()
-                    self._withdraw(widened or event)
+                    self._withdraw(*widened or (event, None))
                     del link.messages[0]
-                    return self._next_withdrawal()
-                elif isinstance(event, Gap) and (doubted := self._cursor.doubt(event)):
-                    wider = Gap(event.publisher, doubted.start, event.end)
-                    self._withdraw(doubted)
-                    link.messages[0] = wider
                     return self._next_withdrawal()
                 else:
                     self._wants_time |= self._should_ask_time(event)
@@ -168,6 +163,8 @@ class Subscriber:
                         self._cursor.confirm(event.cursor)
                     elif isinstance(event, Health):
                         link.handle_health(event)
+                    elif isinstance(event, Gap):
+                        event = self._cursor.widen_gap(event)
                     elif isinstance(event, Live):
                         self._nodes.handle_service()
                     elif isinstance(event, Heartbeat):
@@ -220,10 +217,11 @@ class Subscriber:
             # The node has the false one, until it reads that block.
             self._nodes.leave_to_catch_up(error, link.fitness)
 
-    def _withdraw(self, lost: Abandoned) -> None:
+    def _withdraw(self, lost: Abandoned, gap: Gap | None = None) -> None:
         if not self._cursor.can_undo(lost.publisher, lost.start):
             raise Diverged(lost.publisher)
-        self._withdrawals, self._may_have_orphans = deque(self._cursor.copies.divide(lost)), True
+        parts = self._cursor.copies.divide(lost)
+        self._withdrawals, self._may_have_orphans = deque([*parts, gap] if gap else parts), True
 
     def _next_withdrawal(self) -> Event:
         self._cursor.admit(event := self._withdrawals[0])

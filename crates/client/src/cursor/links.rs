@@ -13,7 +13,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use super::{Cursor, Stream};
 use crate::{BatchHash, Event, LastOrder};
 
-/// Seconds of the busiest publisher's batches. Orders before those are withdrawn, if nothing else links them.
+/// Seconds of the busiest publisher's batches. A gap covers the orders before those, if nothing else links them.
 const MOST_BATCHES: usize = 4096;
 /// A number and a hash.
 const BATCH_BYTES: usize = 24;
@@ -87,25 +87,26 @@ impl Cursor {
         self.streams.values_mut().for_each(|it| it.is_compared = false);
     }
 
-    /// Where a node's `Abandoned` is to begin. If the node cannot have compared the orders before `from`, the cursor
-    /// [must resubscribe](Self::must_resubscribe), so that it does. Those that no kept hash covers are withdrawn too.
-    pub fn widen(&mut self, publisher: NodeId, from: u64) -> u64 {
+    /// Where a node's `Abandoned` is to begin, and the `Gap` to [`admit`](Self::admit) after it. If the node cannot have
+    /// compared the orders before `from`, the cursor [must resubscribe](Self::must_resubscribe), so that it does. The gap
+    /// is over those that no kept hash covers.
+    pub fn widen(&mut self, publisher: NodeId, from: u64) -> (u64, Option<Event>) {
         let is_in_doubt = |it: &&Stream| !it.is_compared && from < it.next && it.has_unconfirmed(0, from);
-        let Some(stream) = self.streams.get(&publisher).filter(is_in_doubt) else { return from };
-        let kept = stream.earlier.0.iter().chain(&stream.last).rfind(|it| it.sequence < from);
-        let linked = kept.map(|it| it.sequence + 1).max(stream.confirmed).unwrap_or(from);
-        let is_lost = stream.has_unconfirmed(linked, from) && self.can_undo(publisher, linked);
+        let Some(stream) = self.streams.get(&publisher).filter(is_in_doubt) else { return (from, None) };
         self.has_stepped_back = true;
-        if is_lost { linked } else { from }
+        let Some(kept) = stream.earlier.0.iter().chain(&stream.last).rfind(|it| it.sequence < from) else {
+            return (from, Some(self.widen_gap(publisher, from, from)));
+        };
+        // The next batch lies across the abandonment's start, so it is not of the chain.
+        let linked = (kept.sequence + 1).max(stream.confirmed.unwrap_or(0));
+        let is_lost = stream.has_unconfirmed(linked, from) && self.can_undo(publisher, linked);
+        (if is_lost { linked } else { from }, None)
     }
 
-    /// The events that take the place of a node's `Gap`. Nothing will link the unconfirmed orders just before it to the
-    /// chain, so they are withdrawn, and the gap covers them. [`admit`](Self::admit) each, and then the orphans.
-    pub fn divide_gap(&self, publisher: NodeId, from: u64, to: u64) -> Vec<Event> {
+    /// The event that takes the place of a node's `Gap`. Nothing will link the unconfirmed orders just before it to the
+    /// chain, so it covers them too. They are not abandoned, since the tape may well have them.
+    pub fn widen_gap(&self, publisher: NodeId, from: u64, to: u64) -> Event {
         let stream = self.streams.get(&publisher).filter(|it| it.has_unconfirmed(0, from));
-        let doubted = stream.and_then(|it| it.confirmed).filter(|&it| self.can_undo(publisher, it));
-        let mut events = doubted.map_or_else(Vec::new, |start| self.divide(publisher, start, from));
-        events.push(Event::Gap { publisher, from: doubted.unwrap_or(from), to });
-        events
+        Event::Gap { publisher, from: stream.and_then(|it| it.confirmed).unwrap_or(from), to }
     }
 }

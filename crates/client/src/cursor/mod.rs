@@ -442,26 +442,35 @@ mod tests {
     #[test]
     fn a_node_is_made_to_compare_the_orders_that_its_abandonment_leaves() {
         // Where the node's abandonment begins and where the cursor's, and the order that is then compared.
-        for (from, start, last) in [(14, 14, Some(13)), (15, 14, Some(13)), (13, 12, None), (12, 12, None)] {
+        for (from, start, last) in [(14, 14, Some(13)), (15, 14, Some(13)), (12, 12, None)] {
             let mut cursor = resumed_with_three_batches();
-            assert_eq!((cursor.widen(PUBLISHER, from), cursor.must_resubscribe()), (start, from > 12));
+            assert_eq!(
+                (cursor.widen(PUBLISHER, from), cursor.must_resubscribe()),
+                ((start, None), from > 12)
+            );
             cursor.admit(&mut Event::Abandoned { publisher: PUBLISHER, from: start, to: 16 });
             assert_eq!(cursor.history("venue".into()).last.get(&PUBLISHER).map(|it| it.sequence), last);
         }
         let mut cursor = resumed_with_three_batches();
         cursor.is_new(&order(16, 16, 0));
-        assert_eq!((cursor.widen(PUBLISHER, 15), cursor.must_resubscribe()), (15, false));
+        assert_eq!((cursor.widen(PUBLISHER, 15), cursor.must_resubscribe()), ((15, None), false));
+    }
+
+    /// The same. Release 0.5.0 saved no hashes of earlier batches.
+    #[test]
+    fn orders_that_no_hash_covers_get_a_gap_and_are_not_abandoned() {
+        let (saved, publisher) = (resumed_with_three_batches().save(), PUBLISHER);
+        let mut cursor = Cursor::load(&saved.replace("AAAAAAAAAA0AAAAAAAAAAAAAAAAAAAAG", "")).unwrap();
+        assert_eq!(cursor.widen(publisher, 14), (14, Some(Event::Gap { publisher, from: 12, to: 14 })));
     }
 
     /// The same.
     #[test]
     fn a_gap_takes_the_unconfirmed_orders_before_it_along() {
         let (mut cursor, publisher) = (resumed_with_three_batches(), PUBLISHER);
-        let wider =
-            [Event::Abandoned { publisher, from: 12, to: 16 }, Event::Gap { publisher, from: 12, to: 90 }];
-        assert_eq!(cursor.divide_gap(publisher, 16, 90), wider);
+        assert_eq!(cursor.widen_gap(publisher, 16, 90), Event::Gap { publisher, from: 12, to: 90 });
         cursor.confirm(&[(publisher, 16)].into());
-        assert_eq!(cursor.divide_gap(publisher, 16, 90), [Event::Gap { publisher, from: 16, to: 90 }]);
+        assert_eq!(cursor.widen_gap(publisher, 16, 90), Event::Gap { publisher, from: 16, to: 90 });
     }
 
     #[test]
