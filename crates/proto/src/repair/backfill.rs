@@ -39,6 +39,8 @@ const HOLDERS_WAIT: Duration = Duration::from_secs(15);
 /// The same for the publisher, which is the likeliest to be right. It too may be false, and a replay that waits for one
 /// chain waits for all.
 const PUBLISHERS_WAIT: Duration = ID_MEMORY;
+/// A publisher that leaves a question unanswered for so long has been away.
+const ABSENCE: Duration = Duration::from_secs(1);
 /// How long after one hole is given up the chain's next counts as part of the same replay.
 const EXCUSED_FOR: Duration = Duration::from_secs(10);
 const LOOK_EVERY: Duration = Duration::from_millis(50);
@@ -49,6 +51,8 @@ struct Filling {
     progress_at: Instant,
     /// When this node was last cut off, paused or without most of its peers. Its peers' silence before then says nothing of them.
     away_at: Instant,
+    /// When the publisher last came back. Its first answers may be to old questions, and look like refusals to give.
+    returned_at: Option<Instant>,
     /// When a round last ended in which most peers had denied holding the range.
     denied_at: Option<Instant>,
     due: Instant,
@@ -215,7 +219,11 @@ impl Backfill {
     }
 
     pub fn handle_fetched(&mut self, now: Instant, from: NodeId, fetched: Fetched) {
-        self.unanswered.remove(&from);
+        if self.unanswered.remove(&from).is_some_and(|asked_at| now - asked_at >= ABSENCE)
+            && let Some(filling) = self.holes.get_mut(&from)
+        {
+            filling.handle_return(now);
+        }
         let Some(filling) =
             self.holes.get_mut(&fetched.publisher).filter(|it| it.hole.after == fetched.after)
         else {
@@ -224,7 +232,11 @@ impl Backfill {
         let Filling { hole: Hole { after, last, .. }, ref fetch, ref mut round, .. } = *filling;
         let is_trimmed = fetched.floor >= last.end;
         filling.heard.entry(from).and_modify(|it| *it = true);
-        if round.polled.extract_if(.., |peer| *peer == from).count() > 0 {
+        if fetched.sent != after && round.polled.contains(&from) {
+            // It ends an earlier fetch. To take it for the poll's answer would leave each later answer one step behind.
+            filling.likely.insert(from);
+            return;
+        } else if round.polled.extract_if(.., |peer| *peer == from).count() > 0 {
             round.holders.splice(..0, (!is_trimmed).then_some(from));
             round.empty.extend(is_trimmed.then_some(from));
             filling.likely.retain(|&peer| peer != from || !is_trimmed);
@@ -338,6 +350,7 @@ impl Filling {
             hole,
             progress_at: now,
             away_at: now,
+            returned_at: None,
             denied_at: None,
             due: now,
             window_bytes: WINDOW_BYTES[0],
@@ -350,6 +363,13 @@ impl Filling {
             excused,
             fetch: None,
             round: Round::default(),
+        }
+    }
+
+    /// A false publisher can come and go for ever, so after its whole wait that counts no more.
+    fn handle_return(&mut self, now: Instant) {
+        if self.returned_at.is_none() || now - self.progress_at < PUBLISHERS_WAIT {
+            self.returned_at = Some(now);
         }
     }
 
@@ -416,7 +436,8 @@ impl Filling {
             true => waited_in_touch >= ID_MEMORY && do_most_lack(),
             false => do_all_lack || waited_in_touch >= self.patience(context) && do_most_lack(),
         };
-        (!asked.is_empty() || context.peer_count() == 0) && is_given_up
+        let is_just_back = !do_all_lack && self.returned_at.is_some_and(|it| now - it < BRIEF_WAIT);
+        (!asked.is_empty() || context.peer_count() == 0) && is_given_up && !is_just_back
     }
 
     /// A subscriber that has resumed is told no gap until a silent publisher has been so for its whole wait, while this node

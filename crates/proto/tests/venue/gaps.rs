@@ -110,6 +110,21 @@ fn a_resumed_replay_waits_for_a_silent_publisher_for_ninety_seconds_in_all() {
     }
 }
 
+/// 214.2. It answers all the questions that have queued, and one of those answers can pass for that to a fetch.
+#[test]
+fn a_paused_publisher_is_fetched_from_when_it_returns() {
+    for pause_ms in (6000..6400).step_by(25) {
+        assert_replayed_whole(pause_ms, |net| {
+            net.core(3).store_mut().is_resumed = true;
+            let back_at = net.now + ms(pause_ms);
+            // The queue takes some time to read.
+            let began = net.now;
+            net.queued_until =
+                Box::new(move |_, to, at| if to == 0 { at.max(back_at + (at - began) / 500) } else { at });
+        });
+    }
+}
+
 #[test]
 fn time_out_of_touch_does_not_count_against_a_silent_publisher() {
     let (mut net, orders) = miss_orders(9, 0);
@@ -157,6 +172,25 @@ fn a_witness_that_only_says_it_holds_them_delays_the_gap_by_seconds() {
     net.kill(4);
     net.run(ms(10_000));
     assert_eq!(net.handed_over(AWAY, 0), orders[18..]);
+}
+
+#[test]
+fn a_publisher_that_comes_and_goes_and_gives_nothing_is_given_up() {
+    let mut net = Net::new(5, 12).started();
+    let orders = net.publish(0, 5, 10, ms(100));
+    net.run(ms(1000));
+    net.wrap_logs(1..5, 1);
+    let last = net.core(4).store().last(id(0)).unwrap().header().previous;
+    net.core(4).store_mut().asked =
+        Some(Hole { publisher: id(0), after: orders[0].0, last, is_damage: false });
+    net.core(0).set_conduct(Box::new(Boastful));
+    for _ in 0..48 {
+        net.passes = Box::new(|from, to| (from, to) != (4, 0));
+        net.run(ms(1500));
+        heal(&mut net);
+        net.run(ms(500));
+    }
+    assert_eq!(net.core(4).store().asked, None);
 }
 
 #[test]
