@@ -12,6 +12,9 @@ from contextlib import suppress
 
 from venue import PATIENCE_S
 
+# The limit where a case requires that a client does not wait.
+PROMPT_S = 15
+
 
 class Failed(Exception):
     """The client has ended, with this complaint."""
@@ -35,8 +38,8 @@ class Told:
             self.told.append(json.loads(line))
         return self.told[first:]
 
-    def next(self, kind, **fields):
-        return self.until(lambda it: it["type"] == kind and fields.items() <= it.items())[-1]
+    def next(self, kind, patience_s=PATIENCE_S, **fields):
+        return self.until(lambda it: it["type"] == kind and fields.items() <= it.items(), patience_s)[-1]
 
     def outcomes(self, count):
         return [self.until(bool)[0] for _ in range(count)]

@@ -6,6 +6,7 @@ import time
 
 import pytest
 from every_client import CLIENTS, CommandsAfter, JavaScript, Python, at_once, following
+from programs import PROMPT_S
 from secure import Secure, wait_until
 from test_every_client import accept, open_writer, start_again, taped
 from test_every_writer import pause, resume
@@ -89,9 +90,8 @@ def test_a_reader_knows_that_its_node_is_cut_off_and_leaves_it_for_one_that_is_n
         assert all(len(it) > 1 and not it[-1] for it in healths.values()), healths
         with Tape(venue.unix(1)) as tape:
             start = tape.cursor + 4
-        assert set(at_once(clients, lambda it: it.tape(nodes, start).next("block")["number"]).values()) == {
-            start
-        }
+        firsts = at_once(clients, lambda it: it.tape(nodes, start).next("block", PROMPT_S))
+        assert {it["number"] for it in firsts.values()} == {start}
 
 
 def test_an_archive_among_the_endpoints_holds_no_client(venue):
@@ -103,7 +103,19 @@ def test_an_archive_among_the_endpoints_holds_no_client(venue):
     venue.kill(0)
     with Tape(venue.unix(1)) as tape:
         start = tape.cursor + 4
-    at_once(clients, lambda it: it.tape(nodes, start).next("block", number=start))
+    at_once(clients, lambda it: it.tape(nodes, start).next("block", PROMPT_S, number=start))
+
+
+def test_a_near_subscriber_is_told_on_time():
+    """A library says `late` while its only round trips have been slow, so it need not be the first order."""
+    with Venue(1) as venue, Publisher(venue.unix(0)) as publisher:
+        waiting = [kind(venue, start="now").subscriber(0) for kind in CLIENTS]
+        at_once(waiting, lambda it: it.next("live"))
+        deadline = time.monotonic() + PROMPT_S
+        while waiting:
+            assert time.monotonic() < deadline, [it.name for it in waiting]
+            publisher.publish(b"buy")
+            waiting = [it for it in waiting if it.next("order")["arrival"] != "on_time"]
 
 
 def test_a_far_subscriber_is_never_told_on_time():

@@ -9,7 +9,7 @@ from contextlib import suppress
 
 import pytest
 from every_client import CLIENTS, LIBRARIES, at_once
-from programs import Failed
+from programs import PROMPT_S, Failed
 from secure import wait_until
 from test_engines import read_until
 from test_new_auctions import begin_auctions
@@ -140,7 +140,11 @@ def test_a_name_has_one_writer_and_a_standby_takes_over_once_that_has_died():
 def test_nodes_of_two_firms_are_refused_at_once():
     with firm() as venue:
         writers = [kind(venue).writer(both(venue, 0, 2)) for kind in CLIENTS]
-        assert all("not one firm's" in it for it in at_once(writers, lambda it: it.complaint()).values())
+        told = at_once(writers, lambda it: it.complaint(PROMPT_S))
+        blocks = blocks_so_far(venue, 0)
+    assert all("not one firm's" in it for it in told.values()), told
+    assert all(told[it].startswith("Rejected: ") for it in ("Python", "JavaScript")), told
+    assert not [it for block in blocks for it in block.orders if it.writer], "one has sent its opening"
 
 
 def test_an_opening_expires_with_its_timeout_and_none_is_sent_while_the_tape_stands_still():
@@ -176,7 +180,7 @@ def test_an_opening_times_out_while_a_change_of_firm_waits_for_the_tape():
 
 def test_no_node_takes_an_order_after_its_timeout():
     """74.4."""
-    with Venue(1) as venue:
+    with firm() as venue:
 
         def until_confirmed(writer):
             while (writer.send("next"), writer.outcomes(1))[1][0]["type"] != "confirmed":
@@ -187,7 +191,7 @@ def test_no_node_takes_an_order_after_its_timeout():
         told = at_once(writers, lambda it: (it.send("late"), it.outcomes(1))[1][0]["type"])
         assert set(told.values()) <= {"unknown", "not_sent"}
         resume(venue.processes[0]), at_once(writers, until_confirmed)
-        assert b"late" not in [it.data for block in blocks_so_far(venue, 0) for it in block.orders]
+        assert b"late" not in [it.data for block in blocks_so_far(venue, 2) for it in block.orders]
 
 
 def test_a_lease_outlasts_the_venues_auctions_and_a_change_to_them():
@@ -260,13 +264,13 @@ def test_a_quote_has_its_whole_life_though_heartbeats_have_waited_for_its_progra
 
 
 def test_a_lease_lasts_while_its_program_reads_a_backlog():
-    """187.2. The backlog takes over two leases to read."""
+    """187.2. The backlog takes over four leases to read."""
     with Venue(1) as venue, Publisher(venue.unix(0)) as publisher:
         [publisher.submit(b"buy", timeout_s=60) for _ in range(7000)][-1].confirmed()
 
         def read(client):
             program = client.subscriber(
-                0, beside={"name": client.name, "lease_s": 6, "standby": False, "timeout_s": 60}
+                0, beside={"name": client.name, "lease_s": 3, "standby": False, "timeout_s": 60}
             )
             program.next("live")
             assert program.outcomes(1)[0]["type"] == "confirmed"

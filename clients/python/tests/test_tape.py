@@ -9,7 +9,7 @@ import pytest
 from test_other_interfaces import hear, run, stream
 from venue import PATIENCE_S, Venue
 
-from evencast import Block, Publisher, Refused, Rejected, Tape
+from evencast import Block, Disconnected, Publisher, Refused, Rejected, Tape
 
 
 def read(tape: Tape, orders: int) -> list[Block]:
@@ -53,6 +53,21 @@ def test_every_interface_reads_the_same_blocks_however_large(venue: Venue) -> No
             assert parts[-1] | {"orders": [order for part in parts for order in part["orders"]]} == whole
         socket.send(json.dumps({"type": "tape", "from": "beginning"}))
         assert "block's number" in hear(socket, "invalid")["detail"]
+
+
+def test_a_reader_is_told_of_a_lost_node_and_goes_on_from_its_empty_disk(venue: Venue) -> None:
+    with Publisher(venue.unix(0)) as publisher, Tape(venue.unix(1), start=0) as tape:
+        publisher.submit(b"before").confirmed()
+        blocks = read(tape, 1)
+        venue.kill(1)
+        while not isinstance(event := tape.receive(PATIENCE_S), Disconnected):
+            blocks += [event] if isinstance(event, Block) else []
+        venue.wipe(1)
+        venue.start(1)
+        publisher.submit(b"after").confirmed()
+        blocks += read(tape, 1)
+    assert [block.number for block in blocks] == list(range(len(blocks)))
+    assert [order.data for block in blocks for order in block.orders] == [b"before", b"after"]
 
 
 def test_a_snapshot_of_another_tape_is_rejected(venue: Venue) -> None:

@@ -146,6 +146,17 @@ def test_columns_say_all_that_a_blocks_orders_do(venue):
             assert [told["whole"].get(str(at), it) for at, it in enumerate(plain)] == orders
 
 
+def test_no_node_takes_a_writers_order_after_a_timeout_of_under_a_second(venue):
+    with Writer("maker", venue.unix(0), silence_limit_s=PATIENCE_S, **LONG) as writer:
+        venue.processes[0].send_signal(signal.SIGSTOP)
+        os.waitpid(venue.processes[0].pid, os.WUNTRACED)
+        with pytest.raises((evencast.OutcomeUnknown, evencast.NotSent)):
+            writer.publish(b"late", timeout_s=0.3)
+        venue.processes[0].send_signal(signal.SIGCONT)
+        writer.publish(b"next", timeout_s=60)
+    assert [order.data for order in standing(blocks_until(venue, 2, b"next"))] == [b"next"]
+
+
 def test_a_cursor_learns_which_of_a_writers_orders_are_final_and_writers_have_marks_of_their_own(venue):
     ids = []
     for _ in range(3):
