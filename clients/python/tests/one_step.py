@@ -34,7 +34,8 @@ def plain(event):
 
 def outcome(order):
     try:
-        return {"type": "confirmed", "id": f"{order.id:032x}", "sequence": order.confirmed()}
+        place = {"sequence": order.confirmed(), "publisher": order.publisher}
+        return {"type": "confirmed", "id": f"{order.id:032x}"} | place
     except evencast.EvencastError as error:
         return {"type": OUTCOMES[type(error)]} | {
             it: getattr(error, it, None) for it in ("sequence", "reason")

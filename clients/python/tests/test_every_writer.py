@@ -8,7 +8,7 @@ from collections import Counter
 from contextlib import suppress
 
 import pytest
-from every_client import CLIENTS, LIBRARIES, at_once
+from every_client import CLIENTS, LIBRARIES, JavaScript, at_once
 from programs import PROMPT_S, Failed
 from secure import wait_until
 from test_engines import read_until
@@ -50,7 +50,10 @@ def confirm(writer, *texts):
 
 def blocks_so_far(venue, node, token=None):
     access = f"--credential-file {token}.token" if token else ""
-    id = int(venue.run(f"publish last --timeout 60 --api {venue.unix(node)} {access}").split()[0], 16)
+    # With a rate it waits out `over_rate`, which a node can say once it has thawed and read its sockets.
+    id = int(
+        venue.run(f"publish last --rate 1 --timeout 60 --api {venue.unix(node)} {access}").split()[0], 16
+    )
     with Tape(venue.unix(node), start=0, credential=token and venue.token(token)) as tape:
         return list(read_until(tape, lambda block: any(it.id == id for it in block.orders)))
 
@@ -64,13 +67,21 @@ def texts_in(orders):
 
 
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
-def test_every_client_moves_to_its_next_node_and_no_order_is_lost_doubled_or_out_of_turn(fault):
+@pytest.mark.parametrize("way", ["tcp", "unix"])
+def test_every_client_moves_to_its_next_node_and_no_order_is_lost_doubled_or_out_of_turn(way, fault):
     """A program must also end beside the frozen node (187.5)."""
     with firm(max_orders_per_s=2000) as venue:
+
+        def nodes(client, second):
+            """From a Unix socket, one with prefixes moves to another, and the rest move to TCP."""
+            if way == "tcp" or isinstance(client, JavaScript):
+                return both(venue, 0, second)
+            return [venue.unix(0), venue.unix(second) if client.prefixes else venue.tcp(second)]
+
         readers = [kind(venue, prefixes) for kind in CLIENTS for prefixes in ((), ("BTC", "XRP"))]
-        subscribers = [it.subscriber(both(venue, 0, 2), resume_every=600) for it in readers]
-        tapes = [it.tape(both(venue, 0, 2), start=0) for it in readers]
-        writers = [kind(venue).writer(both(venue)) for kind in CLIENTS]
+        subscribers = [it.subscriber(nodes(it, 2), resume_every=600) for it in readers]
+        tapes = [it.tape(nodes(it, 2), start=0) for it in readers]
+        writers = [it.writer(nodes(it, 1)) for it in readers if not it.prefixes]
         texts = {
             w.name: [f"{'BTC' if it % 3 else 'ETH'} {w.name} {it}" for it in range(2000)] for w in writers
         }
@@ -93,6 +104,7 @@ def test_every_client_moves_to_its_next_node_and_no_order_is_lost_doubled_or_out
         venue.processes[0].send_signal(signal.SIGCONT)
         if fault == signal.SIGKILL:
             venue.kill(0), venue.start(0)
+        venue.await_ready(0)
         returned = blocks_so_far(venue, 0)
         blocks = blocks_so_far(venue, 3)
     assert blocks[: len(returned)] == returned
@@ -102,6 +114,8 @@ def test_every_client_moves_to_its_next_node_and_no_order_is_lost_doubled_or_out
         assert [(int(it["id"], 16), it["sequence"]) for it in writer.told] == [
             (it.id, it.sequence) for it in counted
         ]
+        for field in {"Python": ["publisher"], "JavaScript": ["publisher", "time_ns"]}.get(writer.name, []):
+            assert [it[field] for it in writer.told] == [getattr(it, field) for it in counted], writer.name
         assert (counted[0].publisher, counted[-1].publisher) == (venue.ids[0], venue.ids[1]), writer.name
     for reader in subscribers + tapes:
         shown = texts_in(order for it in reader.told for order in it.get("orders", [it]))
